@@ -155,18 +155,20 @@ def test_a_job_with_its_own_matrix_proves_its_witness_again_when_it_moves(tmp_pa
         def record():
             return cluster.ask("GET", f"/v1/jobs/{job}")
 
-        # The site must go between the witness and the certificate.
-        for attempt in range(5):
-            options = "--max-error", 1e-7, "--method", "gauss-seidel", "--changes", changes, "--key", attempt
-            job = cluster.run("submit", "plain", *options).json()["id"]
-            wait_until(lambda: record().get("error_bound"), "the witness", 200)
-            cluster.stop(*cluster.at(1))
-            wait_until(lambda: record()["certified"], "it to end", 300)
-            if any("moved to model" in event["text"] for event in record()["events"]):
-                break
-            cluster.up().json()
-        else:
-            pytest.fail("every job ended before its site was stopped")
+        # The site must go between the witness and the certificate, so it computes only while nobody is asking.
+        options = "--max-error", 1e-7, "--method", "gauss-seidel", "--changes", changes
+        job = cluster.run("submit", "plain", *options).json()["id"]
+
+        def has_died_with_a_witness():
+            with cluster.paused(*cluster.at(1)):
+                if is_proved := record().get("error_bound"):
+                    for name in cluster.at(1):
+                        cluster.kill(name)
+            return is_proved
+
+        wait_until(has_died_with_a_witness, "the witness", 200, pause=0.01)
+        wait_until(lambda: record()["certified"], "it to end", 300)
+        assert any("moved to model" in event["text"] for event in record()["events"])
         cluster.run("fetch", job, "--witness", "--out", tmp_path / "witness.npy", "--patience", 20).json()
         cluster.await_spares([record()], of="readable")
 

@@ -169,7 +169,8 @@ def test_newtons_steps_settle_on_rainless_slopes_with_several_layers(tmp_path):
     """The work is bounded in runs: at most three polishings, and no other restart."""
     store, names = tmp_path / "m.zarr", ("named.npy", "usual.npy")
     draw(9).to_zarr(store, consolidated=False)
-    job = command("solve", store, "--method", "tiers", "--out", tmp_path / names[0], "--json").json()
+    options = "--method", "tiers", "--time-limit", 180
+    job = command("solve", store, *options, "--out", tmp_path / names[0], "--json").json()
     assert job["certified"] and job["method"] == "tiers"
     assert len(job["events"]) <= 3 and all("began to polish" in event["text"] for event in job["events"])
     assert command("solve", store, "--out", tmp_path / names[1], "--json").json()["certified"]

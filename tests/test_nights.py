@@ -127,7 +127,7 @@ def test_stresses_that_do_not_fit_are_refused_by_name(connected, tmp_path):
         (stresses.assign_coords(y=model.y + 1), "other coordinates"),
         (stresses.assign_coords(layer=[3, 4, 5]), "other coordinates"),
         (stresses.assign(recharge=model.recharge.expand_dims(time=[1, 2])), "recharge varies along time"),
-        (stresses.assign(well_x=30, well_y=0.0, well_layer=1), "has a well, but is inactive"),
+        (stresses.assign(well_x=30, well_y=0, well_layer=1), "has a well, but is inactive"),
         (stresses.assign(well_rate=("well", [np.inf, 1])), "its wells: the rate of a well must be finite"),
     ]:
         wrong.to_zarr(path, mode="w", consolidated=False)

@@ -125,6 +125,33 @@ def test_jobs_whose_requests_are_not_kept_move_with_the_spares_of_their_right_ha
             cluster.run("cancel", job["id"]).json()
 
 
+def test_so_do_such_jobs_that_were_not_queued(tmp_path, monkeypatch):
+    monkeypatch.setenv("FREEWHEEL_RELOCATE_AFTER", "11")
+    with Sites(tmp_path, "--sites=3", "--workers=6") as cluster:
+
+        def status(job):
+            return cluster.ask("GET", f"/v1/jobs/{job['id']}")
+
+        def have_crossed():
+            datasets = {path.name.split("-")[0] for path in cluster.folder.glob("*/data/blobs/*-0-*")}
+            sites = [[{*map(cluster.site_of, names)} for names in cluster.holders(it)] for it in datasets]
+            return sum(len(blocks) == 6 and min(map(len, blocks)) > 1 for blocks in sites) == len(jobs)
+
+        model = cluster.run("load", "basin:side=48", "--blocks", 6).json()
+        np.save(file := tmp_path / "b.npy", np.arange(float(model["unknowns"])))
+        endless = ["--method", "gauss-seidel", "--rtol", 1e-30, "--status-share", 0]
+        wells = [{"row": at // 48, "column": at % 48, "layer": 0, "add": -1} for at in range(1000)]
+        jobs = [
+            cluster.run("submit", "basin", "--rhs", file, "--x0", file, *endless).json(),
+            cluster.ask("POST", "/v1/jobs", {"model": "basin", "edits": wells} | ENDLESS),
+        ]
+        wait_until(have_crossed, "their right-hand sides to have spares")
+        cluster.destroy(cluster.at(2))
+        for job in jobs:
+            wait_until(lambda: (it := status(job))["model"] != job["model"] and it["state"] == "running", "a move", 120)
+            cluster.run("cancel", job["id"]).json()
+
+
 def test_a_long_queue_leaves_a_lost_site_a_few_jobs_at_a_time(tmp_path, monkeypatch):
     monkeypatch.setenv("FREEWHEEL_RELOCATE_AFTER", "11")
     with Sites(tmp_path, "--sites=3", "--workers=6") as cluster:

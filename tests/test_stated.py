@@ -12,6 +12,7 @@ from zarr import codecs
 
 from freewheel import BadInput, layered
 from object_store import ObjectStore
+from open_bugs import Breach, promised
 from support import freewheel
 from test_inherited_attributes import stating
 from test_missing_values import head, in_degrees
@@ -134,11 +135,27 @@ def test_a_lost_chunk_of_flags_by_layer_is_known_by_its_folder(tmp_path, name, v
         layered.solve(without_the_chunk_of(name, ("layer", [value]), tmp_path / "m.zarr"))
 
 
-@pytest.mark.xfail(strict=True, reason="N586: the files are those that xarray writes for convertible=False")
-@pytest.mark.parametrize(("name", "value"), [("convertible", True), ("bottom", -20)])
-def test_a_lost_chunk_of_a_single_flag_is_refused(tmp_path, name, value):
-    with pytest.raises(BadInput, match=f"{name} lacks its chunk"):
-        layered.solve(without_the_chunk_of(name, value, tmp_path / "m.zarr"))
+@pytest.mark.xfail(strict=True, raises=Breach, reason="N586: the files are those that xarray writes for 0 or False")
+@pytest.mark.parametrize(
+    ("name", "value", "zero", "version"),
+    [
+        *(("convertible", True, False, version) for version in (2, 3)),
+        *(("bottom", -20, 0, version) for version in (2, 3)),
+        ("convertible", ("layer", [True]), ("layer", [False]), 2),
+    ],
+)
+def test_a_lost_chunk_of_a_single_flag_is_refused(tmp_path, name, value, zero, version):
+    """A case may fail only if its files and folders are those of a sound store."""
+
+    def contents(store):
+        return {it.relative_to(store): it.is_file() and it.read_bytes() for it in store.rglob("*")}
+
+    options = dict(zarr_format=version, consolidated=False)
+    store = without_the_chunk_of(name, value, tmp_path / "m.zarr", **options)
+    valley().assign({name: zero}).to_zarr(sound := tmp_path / "sound.zarr", **options)
+    assert contents(store) == contents(sound)
+    with promised(pytest.fail.Exception), pytest.raises(BadInput, match=f"{name} lacks its chunk"):
+        layered.solve(store)
 
 
 @pytest.mark.parametrize("version", [2, 3])

@@ -121,7 +121,7 @@ fn and_so_do_transient_runs() {
     ];
     assert_clean(
         simulate_chain,
-        (0..60).chain([82, 139, 1659, 3200001, 3201168, 3201441]).collect(),
+        (0..60).chain([82, 139, 295, 363, 1659, 3200001, 3201168, 3201441]).collect(),
         &[&having[..], &["jobs certified by nonlinear-tiers"]].concat(),
     );
 }

@@ -73,6 +73,16 @@ impl Auditor {
         all.all(|name| world.nodes().any(|node| has(world)(node, name)))
     }
 
+    /// Whether a result outlasts more machines than a newer one on another model, which does not outlast two.
+    pub fn is_safer(&self, older: JobId, newer: JobId, world: &World) -> bool {
+        let jobs = [older, newer].map(|job| &self.catalog.jobs[&job]);
+        let [old, new] = jobs.map(|job| {
+            let datasets = [job.result.expect("it is certified"), self.catalog.models[&job.model].rows];
+            spread(&datasets.map(|it| self.names(it.id)).concat(), world, has(world))[0]
+        });
+        jobs[0].model != jobs[1].model && new < old.min(3)
+    }
+
     pub fn judge_claim(&mut self, job: JobId, claim: Survival, world: &World) -> Result<(), Breach> {
         let [result, equations] = self.blobs_of(job);
         let rows = self.names(self.catalog.models[&self.catalog.jobs[&job].model].rows.id);

@@ -177,6 +177,8 @@ impl Plot {
                 None => return Ok(()),
             }
         };
+        // One step may stay beside the last, if the disks show that it is the safer.
+        let mut last = series.member(MEMBERS - 1).filter(|_| self.is_chain);
         for (index, member) in (0..).zip(series.members.iter().flatten()) {
             let is_unwanted = match &self.conduct.keep {
                 _ if self.is_chain && index + 1 == MEMBERS => false,
@@ -184,9 +186,13 @@ impl Plot {
                 Keep::Steps(kept) => !kept.contains(&index),
                 Keep::Extracts => true,
             };
-            let may_stay =
-                !is_unwanted || self.is_chain && member.is_released && is_the_safest(&client, member.job).await?;
-            require!(Tidy, member.is_deleted || may_stay, "member {index} was not to be kept: {member:?}");
+            if is_unwanted && !member.is_deleted {
+                let is_safer =
+                    |last: Member| self.simulation.auditor().is_safer(member.job, last.job, &self.simulation.world());
+                let may_stay = member.is_released && last.take().is_some_and(is_safer);
+                require!(Tidy, may_stay, "member {index} was not to be kept: {member:?}");
+                self.count("steps kept for being safer than the last");
+            }
         }
         self.count("series finished");
         if series.spec.is_batch() {
@@ -225,13 +231,4 @@ impl Plot {
             }
         }
     }
-}
-
-/// An uploaded model has three copies and a derived one two, so a step on the first is not replaced by one on the second.
-async fn is_the_safest(client: &Client, step: freewheel_protocol::JobId) -> Result<bool, Breach> {
-    let Ok(Reply::Safety(safety)) = client.ask(Request::Safety(None)).await? else { return Ok(false) };
-    let mut results = safety.results.iter().skip_while(|it| it.job != step);
-    let Some((own, last)) = results.next().zip(results.last()) else { return Ok(false) };
-    Ok(own.model != last.model
-        && own.survival.zip(last.survival).is_some_and(|(own, last)| own.machines > last.machines))
 }
