@@ -108,13 +108,13 @@ Somebody else read these.
 
 ## All that was still weaker, and some changes of format 9
 
-An independent check went through these, and its verdicts replace those above. Nobody else has yet read its own changes.
+An independent check went through these, and its verdicts replace those above. Its own changes are checked in the next section.
 
 | Test or check | Verdict | Why |
 | --- | --- | --- |
 | `test_nonlinear`, a killed worker | Strict again | It submits once. One site is paused after each 30 ms of computing until the first residual is heard of. The kill comes then, and that residual must be over 1e-7. A first try asked for the status while the site was paused, but the answer waited for that site |
 | The 19 tests that ran only without spares | Stricter | Each also runs with the default settings, where it takes away all copies. The assertions are the same. Taking spares from other sites needs their restart, after which the tests wait until the stopped site is called absent: a loss was final only then |
-| Of those, the witness of a job that moves | **Still tries five times** to stop a site between witness and certificate | It fails if it never does, and no failed assertion is tried again |
+| Of those, the witness of a job that moves | Tried five times, until the next section, to stop a site between witness and certificate | It fails if it never does, and no failed assertion is tried again |
 | `bench/regional`'s judge | Stricter | It measures rounding itself, by moving neighbouring heads 32 roundings apart, and allows no more whatever the job claims. On one model of each family, jobs claimed 0.06 to 0.83 of that. A test forges a claim |
 | `test_memory_limits` | Strict again | The tenth over is gone. Workers that were told of 23 MB took 18.3 |
 | `test_batches` | Stricter | A member's heads must also have no larger a residual in the store's own equations, but for rounding. That holds for a water table too. It is still not to the bit |
@@ -141,6 +141,66 @@ An independent check went through these, and its verdicts replace those above. N
 | The grid's transfers, `stall` 27108603, and tests that need root | **Not checked again** | |
 
 `--chain` 295 and 363 then failed, since a discarded step stayed. We guessed that it was only late, but it was there 40 s later. It is on an uploaded model, with three copies, and the last step on a derived one, with two.
-So it stays by [the rule](deletions.md), and the story now allows just that case. Nobody else has checked this change.
+So it stays by [the rule](deletions.md), and the story now allows just that case. The next section narrows that.
 
-Two stagings failed under a load of 150, and were mended with the same assertions. Nobody else has checked these either. A guest that measured an eighth of its speed rightly got no work, so `test_guests` waits for the next measure. Every block of a result had a third copy, so `closest_holders` then takes one away.
+Two stagings failed under a load of 150, and were mended with the same assertions. The next section checks both. A guest that measured an eighth of its speed rightly got no work, so `test_guests` waits for the next measure. Every block of a result had a third copy, so `closest_holders` then takes one away.
+
+## The rest of format 9, and the first changes of format 10
+
+Another independent check read the changes below, from `c0bd6c09` to `95704dc2`, and then all to `LAST`. A verdict is by reading, unless the test was mended. The mends have had no second reader.
+
+### Weaker, and mended
+
+| Test or check | What it had lost | Now |
+| --- | --- | --- |
+| `--chain`, a discarded step that stays | It took the product's word for which step is safer, and let any number stay | One may stay beside the last. The disks must show it on more machines, and the last on fewer than three. Seeds 295 and 363 are in the suite |
+| The witness of a job that moves | It tried five times | One job. Its site is paused whenever the test asks, and is killed while still paused |
+| Moving jobs with `--rhs` | `d2f67245` put them all in a queue, so none was running when its site went | The earlier test is back beside it, word for word. A first try ran all four jobs with no queue. Its exact count of five vectors with spares was never met, and we did not trace why |
+| `test_nights`, a well in an inactive cell | `well_y=0` had become `0.0` | As it was, and it passes |
+| `test_levels`, N134's test | The count of restarts is stricter, but its limit of 180 s went | The named method has both |
+
+### Still weaker
+
+| Test or check | Why |
+| --- | --- |
+| `test_stated`, two lost constants | Flags by layer are refused again in Zarr 3. In Zarr 2, and `bottom=-20` in both, they stay [N586](bugs/N586-a-lost-flag-reads-as-false.md). Zarr 2 had dropped out of the test, and is back. Each case must now first show that its files and folders are those of a sound store, byte for byte, so no other failure can hide there |
+| `--disaster`, a filed manifest | Not mended. The excuse is just J11: no disk has the manifest, and a block has a rival version. It must go when that is fixed. A lost manifest still need not be filed again |
+| `a_crowd_on_two_slow_machines` | The median raised this seed's limit from 471 s to 584 s after it had failed. The old limit was wrong, since four of eight runs in peace broke it too. The new one is still 1.25 times peace, but judges only one run in the storm, and that with a delay of 4 ms failed |
+
+### As strict, or stricter
+
+| Test or check | Verdict | Why |
+| --- | --- | --- |
+| `test_replaced_stresses` | As strict | Reordered systems and a single time are now read, and `test_aligned_nights` checks their heads. Other names and two times are refused |
+| `test_nights`, a patch with no recharge | As strict | It is 0 where it was a gap, whose refusal `test_stated` demands |
+| `test_room`'s batch | Stricter | The refusal must speak of rebooting. Its member asks as a worker, as the coordinator does |
+| `test_trouble` | As strict | The fault is the same, and the advice has changed |
+| `steps_that_get_nowhere` | Stricter | The old assertion stays, on a fishery. An aquifer must end after an exact count of further snapshots |
+| `test_invariance` | Stricter | Three expected failures must pass, in more cases. The weakly held part has a hundredth of the rain, but must be right to 2 mm, for 10 |
+| `test_exports_by_site`, `test_tight_memory`, `test_growing_stores` | Stricter | Every assertion stays, and expected failures must pass |
+| `test_containment` | As strict | An excuse for N581 came and went. The bound on deaths is as it was |
+| `audit/series.rs` | Stricter | Only a deletion that happened excuses a step |
+| The scenes of memory | Stricter | Three were added, and none changed |
+| The scene of a batch's bytes | As strict | Both sides are medians of three, with the same factor. Growth with the archive would be in every sample |
+| A guest's exit in `bench/disaster` | Stricter on the whole | The one excuse needs a restore, status 1 and that reason. Other exits are no longer hidden by lending again |
+| The judge: keys | As strict | A borrowed key must give the borrower's own job, and a made-up one is still refused |
+| The judge: a lost result, and the wait for replacements | The old one was wrong | The product's word only ends a wait of 30 s at most, and excuses nothing |
+| The judge: Y6's killed command, CP3's store, G15's grid, RL1's user | The old ones were wrong | By [their account](audit.md), and the code of the store and the grid. They changed before the judge came into the project, so its history has no earlier form |
+| The judge's forgeries | As strict | They pass over only records that would stay true |
+| `test_nonlinear` | Stricter | One job, with the same limits, and pauses as well |
+| The tests of disks, drains and monitors | Stricter | Each runs as before without spares, and again with them |
+| The restagings of `test_guests` and `closest_holders` | As strict | Both come before the fault, and no assertion is tried again |
+
+### Since `95704dc2`
+
+| Test | Verdict | Why |
+| --- | --- | --- |
+| `test_restoring` | Strict again | etcd is lost with no pause |
+| `test_budgets_of_parts`, `test_places_and_gaps`, `test_confinement`, `test_upgrading`, `test_starting_on_spares` | Stricter | More cases, and fewer expected failures |
+| `test_absent_members`, `test_guests`, `test_passing_over_disks`, `--lost-store` | As strict | A shared staging, the wire's version, the words of a reason, and a signature |
+| `test_gradients` | As strict | Two dry columns must have no derivative by recharge, where they had to have 0 |
+| `test_levels`, format 4's hollow | The old one was wrong | It demanded a level that the same model has not when loaded anew. Both the refusal and the right level are now demanded |
+| `test_solver_object` | As strict | A named tolerance is still refused, and the default must give the level to 1e-12 |
+| `test_stated_elsewhere` | As strict | `start_time=20200101` is now read, and `test_misread_input` checks its heads |
+| `test_copied_members`, the lab's reboot of a disk | As strict | Each puts the same bytes into a new file |
+| `sicken_lineage` | As strict | It also blocks the second place where a lineage can now be noted |

@@ -166,7 +166,7 @@ def test_a_job_with_its_own_matrix_proves_its_witness_again_when_it_moves(tmp_pa
                         cluster.kill(name)
             return is_proved
 
-        wait_until(has_died_with_a_witness, "the witness", 200, pause=0.01)
+        wait_until(has_died_with_a_witness, "the witness", 200)
         wait_until(lambda: record()["certified"], "it to end", 300)
         assert any("moved to model" in event["text"] for event in record()["events"])
         cluster.run("fetch", job, "--witness", "--out", tmp_path / "witness.npy", "--patience", 20).json()
