@@ -147,14 +147,14 @@ Two stagings failed under a load of 150, and were mended with the same assertion
 
 ## The rest of format 9, and the first changes of format 10
 
-Another independent check read the changes below, from `c0bd6c09` to `95704dc2`, and then all to `LAST`. A verdict is by reading, unless the test was mended. The mends have had no second reader.
+Another independent check read the changes below, from `c0bd6c09` to `95704dc2`, and then all to `1909b9e7`. A verdict is by reading, unless the test was mended. The mends have had no second reader.
 
 ### Weaker, and mended
 
 | Test or check | What it had lost | Now |
 | --- | --- | --- |
 | `--chain`, a discarded step that stays | It took the product's word for which step is safer, and let any number stay | One may stay beside the last. The disks must show it on more machines, and the last on fewer than three. Seeds 295 and 363 are in the suite |
-| The witness of a job that moves | It tried five times | One job. Its site is paused whenever the test asks, and is killed while still paused |
+| The witness of a job that moves | It tried five times | One job. Its site is paused whenever the test asks, and is killed while still paused. It passed four runs of four, in 2 to 3.5 minutes each on a loaded machine |
 | Moving jobs with `--rhs` | `d2f67245` put them all in a queue, so none was running when its site went | The earlier test is back beside it, word for word. A first try ran all four jobs with no queue. Its exact count of five vectors with spares was never met, and we did not trace why |
 | `test_nights`, a well in an inactive cell | `well_y=0` had become `0.0` | As it was, and it passes |
 | `test_levels`, N134's test | The count of restarts is stricter, but its limit of 180 s went | The named method has both |
@@ -165,7 +165,7 @@ Another independent check read the changes below, from `c0bd6c09` to `95704dc2`,
 | --- | --- |
 | `test_stated`, two lost constants | Flags by layer are refused again in Zarr 3. In Zarr 2, and `bottom=-20` in both, they stay [N586](bugs/N586-a-lost-flag-reads-as-false.md). Zarr 2 had dropped out of the test, and is back. Each case must now first show that its files and folders are those of a sound store, byte for byte, so no other failure can hide there |
 | `--disaster`, a filed manifest | Not mended. The excuse is just J11: no disk has the manifest, and a block has a rival version. It must go when that is fixed. A lost manifest still need not be filed again |
-| `a_crowd_on_two_slow_machines` | The median raised this seed's limit from 471 s to 584 s after it had failed. The old limit was wrong, since four of eight runs in peace broke it too. The new one is still 1.25 times peace, but judges only one run in the storm, and that with a delay of 4 ms failed |
+| `a_crowd_on_two_slow_machines` | The median raised this seed's limit from 471 s to 584 s after it had failed. The old limit was wrong, since four of eight runs in peace broke it too. The new one is still 1.25 times peace, but judges only one run in the storm, and the run with a delay of 4 ms failed. That was [N693](bugs/N693-a-fence-waits-for-a-lucky-step.md), and has its own test now |
 
 ### As strict, or stricter
 
@@ -204,3 +204,7 @@ Another independent check read the changes below, from `c0bd6c09` to `95704dc2`,
 | `test_stated_elsewhere` | As strict | `start_time=20200101` is now read, and `test_misread_input` checks its heads |
 | `test_copied_members`, the lab's reboot of a disk | As strict | Each puts the same bytes into a new file |
 | `sicken_lineage` | As strict | It also blocks the second place where a lineage can now be noted |
+| `test_page`, `test_monitors` | As strict | The assertions are the same. Models now have third copies to turn off, and a loss is final only after `forget` |
+| The judge, and `without_their_disks` | As strict | It counts as lost wherever `for_good` did |
+| `test_rebalancing`, `test_retention`, `test_regional_models`, the late crowd | Stricter | Expected failures must pass or are strict, and what is left of J91 and N654 has its own |
+| `test_tiers_brings_wide_thin_cells_down_from_their_drains` | Stricter about the answer | It must pass. It has 300 s for 5, so it does not show that this is quick |
