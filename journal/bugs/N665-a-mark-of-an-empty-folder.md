@@ -10,4 +10,4 @@ Tests: `tests/test_confinement.py::test_the_marks_of_folders_at_an_object_store_
 
 **Cause.** Marks were told from chunks by their depth, and with no chunk the deepest mark passed for one.
 
-**Fix.** The bucket's listing leaves out each empty entry that names no object, so nothing else sees a mark. An empty chunk is still listed, and refused. It costs one request for each mark.
+**Fix.** The bucket's listing leaves out each empty entry that names no object, so nothing else sees a mark. An empty chunk is still listed, and refused. It costs one request for each mark with nothing beneath it. A first form asked for every mark, and one server answers that with 500.

@@ -293,10 +293,7 @@ impl Export {
         let (store, mut found) = (&self.store, BTreeSet::new());
         for name in variables.iter().filter(|name| Variable::stored_as(name).is_some()) {
             let files = files_of(&claim.location, name)?;
-            // An object store may list the marks of folders as if they were files.
-            let folders =
-                BTreeSet::from_iter(files.iter().flat_map(|it| it.match_indices('/').map(|(at, _)| &it[..at])));
-            let chunks = files.iter().filter(|file| file.starts_with("c/") && !folders.contains(file.as_str()));
+            let chunks = files.iter().filter(|file| file.starts_with("c/"));
             found.extend(chunks.map(|file| format!("{name}/{file}")));
         }
         for Record { chunks, elsewhere, .. } in records {
@@ -306,7 +303,7 @@ impl Export {
                 }
             }
         }
-        // The mark of an empty folder is no object by that name.
+        // A listing may lag behind what has been removed.
         let is_file = |path: String| claim.location.size(&path).map(|size| size.map(|_| path)).transpose();
         let stray = found.into_iter().find_map(is_file).transpose()?;
         let stray = stray.into_iter().chain(&claim.location.top()?.folders - variables).next();

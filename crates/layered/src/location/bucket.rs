@@ -12,7 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use freewheel_model::Result;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{
     BackoffConfig, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion,
     aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey},
@@ -255,10 +255,16 @@ impl Files for Bucket {
     fn files_under(&self, folder: &str) -> io::Result<BTreeSet<String>> {
         self.ask(folder, async |client, folder| {
             let within = |path: Path| Some(path.as_ref().strip_prefix(folder.as_ref())?.strip_prefix('/')?.to_owned());
+            let listed: Vec<_> = client.list(Some(&folder)).try_collect().await?;
+            let paths = listed.iter().map(|it| it.location.as_ref());
+            let folders =
+                BTreeSet::from_iter(paths.flat_map(|it| it.match_indices('/').map(|(at, _)| it[..at].to_owned())));
             // A folder's mark is listed as an empty object, without its last slash, so nothing has that name.
             let unless_mark = async |listed: ObjectMeta| {
                 if listed.size > 0 {
                     return Ok(Some(listed.location));
+                } else if folders.contains(listed.location.as_ref()) {
+                    return Ok(None);
                 }
                 match client.head(&listed.location).await {
                     Err(object_store::Error::NotFound { .. }) => Ok(None),
@@ -266,7 +272,7 @@ impl Files for Bucket {
                 }
             };
             let found: Vec<_> =
-                client.list(Some(&folder)).map_ok(unless_mark).try_buffered(super::MOST_AT_ONCE).try_collect().await?;
+                stream::iter(listed).map(unless_mark).buffered(super::MOST_AT_ONCE).try_collect().await?;
             Ok(found.into_iter().flatten().filter_map(within).collect())
         })
     }
