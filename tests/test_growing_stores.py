@@ -103,6 +103,14 @@ def test_a_simulation_that_was_solved_anew_does_not_write_over_the_first(cluster
     assert contents(tmp_path / "heads.zarr") == before
 
 
+def test_a_run_with_no_new_times_does_not_advise_removing_the_only_copy(simulate, tmp_path):
+    simulate(WHOLE, 3).json()
+    said = refusal(simulate(WHOLE, 3).json(BAD_INPUT))
+    assert "no other copy" in said and "remove it" not in said
+    simulate(WHOLE, 4).json()
+    assert_has(tmp_path / "heads.zarr", range(4))
+
+
 def solved(cluster, name, tmp_path, steps):
     """The jobs of so many steps, of which no more are written or discarded."""
     store = write(WHOLE.isel(time=slice(steps)), tmp_path / "days.zarr")

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use freewheel_model::{Error, Hash, Result};
 use serde_json::{Value, json};
 
-use super::{DESCRIPTION, state::State};
+use super::{DESCRIPTION, growth::has_steps, state::State};
 use crate::{
     invalid,
     location::{DRAFT, Listing, Location, Rights, SCAFFOLDING, is_at_object_store, random, without_links},
@@ -263,7 +263,14 @@ fn is_vacant(location: &Location, Listing { folders, files }: &Listing, forerunn
 }
 
 fn taken(store: &str) -> Error {
-    invalid!("{store} exists, and nothing is ever written over; remove it, or give another")
+    let advice = match Location::open(store).and_then(|it| has_steps(&it)) {
+        Ok(true) => {
+            "it has a simulation's steps, which may have no other copy. That simulation adds to it once times are \
+             appended; give any other its own store"
+        }
+        _ => "remove it, or give another",
+    };
+    invalid!("{store} exists, and nothing is ever written over; {advice}")
 }
 
 fn lost(store: &str) -> Error {

@@ -193,6 +193,11 @@ impl Export {
     }
 }
 
+/// Whether a simulation has begun or finished a store here.
+pub(super) fn has_steps(location: &Location) -> Result<bool> {
+    Ok(location.top()?.files.iter().any(|it| it.ends_with(PEDIGREE)) || Finished::read(location)?.is_some())
+}
+
 /// In the order of their names, so the first state comes first, and the pedigree last.
 fn remove_files_of(location: &Location, marker: &str) -> Result<()> {
     location.top()?.files.iter().filter(|it| it.starts_with(marker)).try_for_each(|it| location.remove(it))
