@@ -11,7 +11,7 @@ use crate::{
     invalid,
     plan::{self, Plan},
     store::Store,
-    variables::is_known,
+    variables::{is_boundary, is_known},
 };
 
 /// For each of the model's places along an axis, where a store has it. `None` if that is the same.
@@ -64,9 +64,39 @@ fn check_other_labels(night: &Store, origin: &Origin, axis: &str) -> Result<()> 
         let model = origin.variables.contains_key(name).then(|| Aquifer::store_of(origin)).transpose()?;
         if model.is_none_or(|it| it.names(name, axis, count).ok() != night.names(name, axis, count).ok()) {
             return Err(invalid!(
-                "the night has no coordinate {axis}, and its {name} is not the model's; rename that to {axis}, or drop it if \
-                 the order is the model's"
+                "the night has no coordinate {axis}, and its {name} is not the model's; put it in the model's order and \
+                 drop {name}, or rename that to {axis} if the model has that coordinate"
             ));
+        }
+    }
+    Ok(())
+}
+
+/// A boundary that was cut out by `.isel(river_system=0)` keeps the labels of that place, even if the axis has no coordinate.
+fn check_is_not_cut_out(night: &Store, origin: &Origin) -> Result<()> {
+    let boundaries = || night.variables().filter(|it| is_boundary(&it.name));
+    let labels = night.variables().filter(|it| it.is_scalar()).map(|it| &it.name);
+    let labels = Vec::from_iter(labels.filter(|it| !is_known(it) && origin.variables.contains_key(*it)));
+    if labels.is_empty() || boundaries().next().is_none() {
+        return Ok(());
+    }
+    // Without the model's store, no boundary can be replaced at all.
+    let Ok(model) = Aquifer::store_of(origin) else { return Ok(()) };
+    for axis in ["layer"].into_iter().chain(KINDS.iter().map(|kind| kind.dimension)) {
+        let varies = |name: &str| model.get(name).is_some_and(|it| it.length(axis).is_some());
+        let cut = boundaries().find(|it| night.get(axis).is_none() && it.length(axis).is_none() && varies(&it.name));
+        let Some((cut, count)) = cut.zip(model.length(axis)) else { continue };
+        for name in labels.iter().filter(|name| model.get(name).is_some_and(|it| it.dimensions == [axis])) {
+            if let (Ok(given), Ok(own)) = (night.names(name, axis, 1), model.names(name, axis, count))
+                && own.iter().any(|it| !given.contains(it))
+            {
+                return Err(invalid!(
+                    "the night's {} says that it is of {name} {}, but would replace others too; give it every {axis} of \
+                     the model, or drop {name} if it is meant for all",
+                    cut.name,
+                    given.concat()
+                ));
+            }
         }
     }
     Ok(())
@@ -91,6 +121,7 @@ pub(crate) fn align(
     for axis in ["layer"].into_iter().chain(KINDS.iter().map(|kind| kind.dimension)) {
         check_other_labels(night, origin, axis)?;
     }
+    check_is_not_cut_out(night, origin)?;
     let stored = ["y", "x"].map(|axis| (axis, coordinate(night, axis).unwrap_or_default()));
     let rises = |centres: &[f64]| centres.first() <= centres.last();
     let turn = |night: &mut Store, ways: [bool; 2]| {

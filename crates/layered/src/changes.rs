@@ -13,7 +13,7 @@ use crate::{
     invalid,
     store::{Field, Store, wide},
     times, units,
-    variables::{axes_of, changeable},
+    variables::{axes_of, changeable, is_known},
 };
 
 /// These are NaN where there is no such boundary, and a number that is set for a zone makes no new one.
@@ -258,6 +258,9 @@ impl Aquifer {
             let namings = if axis == "well" { vec![axis, "well_name"] } else { vec![axis] };
             let own = namings.iter().map(|naming| labels(&self.store, naming, axis, own_length));
             let (own, zone) = (own.collect::<Result<Vec<_>>>()?, adjustment.along(axis, 0..own_length));
+            if axis != "time" && namings.iter().all(|naming| store.get(naming).is_none()) {
+                self.check_other_labels((&store, path), axis, length, zone.clone())?;
+            }
             for naming in namings.iter().filter_map(|naming| store.get(naming)) {
                 let given = labels(&store, &naming.name, axis, naming.length(axis).unwrap_or(1))?;
                 if own.iter().any(|own| given == *own || length.is_none() && given == own[zone.clone()]) {
@@ -274,6 +277,45 @@ impl Aquifer {
             }
         }
         Ok((store, name.into()))
+    }
+
+    /// A field that names no wells or systems goes by position, so a label that it shares with the model must agree.
+    fn check_other_labels(
+        &self,
+        (field, path): (&Store, &str),
+        axis: &str,
+        length: Option<u64>,
+        zone: Range<usize>,
+    ) -> Result<()> {
+        let model: &Store = match &self.store.overlay {
+            Some((night, names)) if axis == "well" && names.contains("well_rate") => night,
+            _ => &self.store,
+        };
+        let is_label = |name: &str| !is_known(name) || ["well_y", "well_x"].contains(&name);
+        for label in field.variables().filter(|it| is_label(&it.name)) {
+            let (name, fits) =
+                (&label.name, if length.is_some() { label.dimensions == [axis] } else { label.is_scalar() });
+            let own = model.get(name).filter(|it| fits && it.dimensions == [axis]);
+            let Some(own) = own.and_then(|it| labels(model, name, axis, it.length(axis)?).ok()) else { continue };
+            let Ok(given) = labels(field, name, axis, length.unwrap_or(1)) else { continue };
+            let own = if length.is_some() { &own[..] } else { own.get(zone.clone()).unwrap_or_default() };
+            let agree = |(one, other): (&String, &String)| {
+                one == other || one.parse().is_ok_and(|one| other.parse().is_ok_and(|other| are_same(&[one], &[other])))
+            };
+            if own.iter().zip(given.iter().cycle()).all(agree) {
+                continue;
+            } else if length.is_some() {
+                return Err(invalid!(
+                    "{path} has another {name} than the model; put it in the model's order, or drop {name} if it is so"
+                ));
+            }
+            return Err(invalid!(
+                "{path} says that it is of {name} {}, but would change others too; limit the change to that one, or drop \
+                 its {name} if it is meant for all",
+                given[0]
+            ));
+        }
+        Ok(())
     }
 }
 

@@ -63,6 +63,8 @@ pub(crate) struct Variable {
     pub name: String,
     pub dimensions: Vec<String>,
     pub array: Arc<Array<Folder>>,
+    /// Whether it was saved under the name of its one dimension.
+    is_coordinate: bool,
     /// Of each dimension.
     orders: Vec<Order>,
     recent: Arc<RecentChunks>,
@@ -131,6 +133,7 @@ impl Store {
                 return Err(unreadable(&format!("{name} does not name its dimensions; write it with xarray")));
             }
             labels.extend(listed_labels(array.attributes()).chain(dimensions.iter().cloned()));
+            let is_coordinate = dimensions == [name.as_str()];
             for (alias, axis) in ALIASES.into_iter().filter(|(_, axis)| !folder.variables.contains(*axis)) {
                 dimensions.iter_mut().filter(|it| *it == alias).for_each(|it| *it = axis.into());
             }
@@ -141,6 +144,7 @@ impl Store {
                 dimensions,
                 orders,
                 array: array.into(),
+                is_coordinate,
                 recent,
                 has_lost_zeros,
                 adjustments,
@@ -179,7 +183,10 @@ impl Store {
         }
         let aliases =
             ALIASES.iter().filter(|(_, axis)| *axis == name).filter_map(|(alias, _)| self.variables.get(*alias));
-        self.variables.get(name).or_else(|| aliases.into_iter().find(|it| it.check_axes(&[name]).is_ok()))
+        // Along a dimension `Y` that has its own coordinate, `lat` is only a label.
+        let is_first = |it: &Variable| it.is_coordinate && it.name.eq_ignore_ascii_case(name);
+        let aliases = aliases.filter(|it| it.check_axes(&[name]).is_ok());
+        self.variables.get(name).or_else(|| aliases.min_by_key(|it| !is_first(it)))
     }
 
     pub fn require(&self, name: &str) -> Result<&Variable> {
@@ -248,6 +255,7 @@ impl Store {
             dimensions,
             array,
             recent,
+            is_coordinate: false,
             orders: orders.clone(),
             adjustments: adjustments.clone(),
             has_lost_zeros: false.into(),

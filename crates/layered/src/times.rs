@@ -80,7 +80,7 @@ impl Dates {
 impl Clock {
     fn of(variable: &Variable) -> Result<Self> {
         let calendar = Some(variable.text("calendar")).filter(|it| !it.is_empty()).unwrap_or("standard");
-        let (name, units) = (&variable.name, variable.text("units"));
+        let (name, units) = (&variable.name, units::unit_of(variable));
         Dates { units: units.into(), calendar: calendar.into() }.clock().ok_or_else(|| {
             invalid!(
                 "{name} must be dates as xarray saves them, in units such as \"days since 2020-01-31\" and one of CF's \
@@ -122,7 +122,7 @@ impl Clock {
 pub(crate) fn check_epochs(store: &Store) -> Result<()> {
     let Some(time) = store.get("time").filter(|it| !it.is_scalar() && units::is_dated(it)) else { return Ok(()) };
     for variable in [Some(time), store.get(time.text("bounds")), store.get("start_time")].into_iter().flatten() {
-        let (name, units) = (&variable.name, variable.text("units"));
+        let (name, units) = (&variable.name, units::unit_of(variable));
         if let Some(why) = units.to_lowercase().split_once("since").and_then(|(_, epoch)| ambiguity(epoch)) {
             return Err(invalid!("{name} is in {units:?}, but {why}"));
         }
@@ -134,12 +134,12 @@ pub(crate) fn check_epochs(store: &Store) -> Result<()> {
 fn is_a_date_in_digits(start: &Variable, first: f64) -> bool {
     let is_date =
         |it: f64| (1e7..1e8).contains(&it) && it.fract() == 0.0 && Calendar::Standard.parse(&it.to_string()).is_some();
-    first < 1e7 && start.text("units").is_empty() && start.list("", 1).is_ok_and(|it| is_date(it[0]))
+    first < 1e7 && units::unit_of(start).is_empty() && start.list("", 1).is_ok_and(|it| is_date(it[0]))
 }
 
 /// The seconds in the unit that durations are saved in.
 fn tick_of(durations: &Variable) -> Result<f64> {
-    let (name, unit) = (&durations.name, durations.text("units"));
+    let (name, unit) = (&durations.name, units::unit_of(durations));
     let tick = units::seconds_in(unit).filter(|&tick| tick <= WEEK);
     tick.ok_or_else(|| invalid!("{name} has durations in {unit:?}; save them in days or a shorter unit"))
 }
@@ -192,7 +192,7 @@ impl Times {
         }
         let mut source = time;
         if let Some(bounds) = bounds_of(store, time)? {
-            let [own, usual] = [bounds, time].map(|it| units::seconds_in(it.text("units")));
+            let [own, usual] = [bounds, time].map(|it| units::seconds_in(units::unit_of(it)));
             // Durations are saved in a unit of xarray's choice, which says nothing of plain numbers beside them.
             let are_plain = !units::is_duration(bounds) && !units::is_dated(bounds) && own.is_none();
             if are_plain || units::is_duration(bounds) && own.is_some() {
@@ -205,7 +205,7 @@ impl Times {
         } else if let Some(start) = store.get("start_time").filter(|it| !units::is_dated(it) && it.holds_numbers())
             && !is_a_date_in_digits(start, ends[0])
         {
-            let [own, usual] = [start, time].map(|it| units::seconds_in(it.text("units")));
+            let [own, usual] = [start, time].map(|it| units::seconds_in(units::unit_of(it)));
             let start = match (start.list("", 1)?[0], own, usual) {
                 (ticks, Some(own), Some(usual)) if units::is_duration(start) => convert(ticks, own, usual),
                 (ticks, None, Some(usual)) if units::is_duration(time) => convert(ticks, unit_of_k(store)?, usual),

@@ -29,7 +29,7 @@ pub(crate) fn check(store: &Store, of_model: &StatedUnits, in_degrees: bool) -> 
     all_read(store).try_for_each(|variable| check_is_no_total(variable, store))?;
     check_projections(store)?;
     for [axis, other] in [["y", "x"], ["x", "y"]].into_iter().filter(|[axis, _]| is_angle(store, axis)) {
-        let units = store.require(axis)?.text("units").to_lowercase();
+        let units = unit_of(store.require(axis)?).to_lowercase();
         if !units.contains("deg") && ["radian", "arc"].iter().any(|word| units.contains(word)) {
             return Err(invalid!("{axis} is in {units:?}; give latitude and longitude in degrees"));
         } else if store.get(other).is_some() && !is_angle(store, other) {
@@ -80,7 +80,7 @@ pub(crate) fn check_length(variable: &Variable, model: &Store) -> Result<()> {
 
 /// Other units on a factor are those of whatever gave it its shape.
 pub(crate) fn check_is_a_factor(variable: &Variable) -> Result<()> {
-    if says(variable, "units", &["%", "‰", "percent", "per cent", "pct", "log"]) {
+    if says(unit_of(variable), &["%", "‰", "percent", "per cent", "pct", "log"]) {
         return Err(invalid!("{}; give plain factors, and drop the attribute units", statement(variable)));
     }
     Ok(())
@@ -119,7 +119,7 @@ fn sizes(variable: &Variable) -> Option<Sizes> {
 }
 
 /// CF calls it `units`, and others `unit` or `Units`.
-fn unit_of(variable: &Variable) -> &str {
+pub(crate) fn unit_of(variable: &Variable) -> &str {
     let keys =
         variable.array.attributes().keys().filter(|key| ["unit", "units"].contains(&key.to_lowercase().as_str()));
     ["units"]
@@ -134,7 +134,7 @@ fn unit_of(variable: &Variable) -> &str {
 fn check_is_no_total(variable: &Variable, store: &Store) -> Result<()> {
     let is_total = quantity(variable).is_some_and(|([_, time], _)| time < 0)
         && time_of(variable).is_none()
-        && variable.text("cell_methods").replace(' ', "").contains("time:sum");
+        && sums_over_time(variable.text("cell_methods"));
     let is_a_rate = |times: Times| times.durations.iter().all(|it| (it - 1.0).abs() < 1e-9);
     if is_total && !(variable.length("time").is_some() && Times::read(store).is_ok_and(is_a_rate)) {
         return Err(invalid!(
@@ -143,6 +143,14 @@ fn check_is_no_total(variable: &Variable, store: &Store) -> Result<()> {
         ));
     }
     Ok(())
+}
+
+/// Several axes may share a method, as in `time: lat: lon: sum`.
+fn sums_over_time(cell_methods: &str) -> bool {
+    let parts = Vec::from_iter(cell_methods.split(':').map(str::trim));
+    let is_axis = |part: &str| !part.starts_with("sum") && part.chars().all(|it| it.is_alphanumeric() || it == '_');
+    let methods = (1..parts.len()).filter(|at| parts[at - 1].ends_with("time"));
+    methods.filter_map(|at| parts[at..].iter().find(|it| !is_axis(it))).any(|it| it.starts_with("sum"))
 }
 
 fn length_of(variable: &Variable) -> Option<StatedUnit> {
@@ -161,7 +169,7 @@ fn statement(variable: &Variable) -> String {
 fn check_is_understood(variable: &Variable, store: &Store, in_degrees: bool) -> Result<()> {
     let is_an_elevation =
         ["top", "bottom", "head", "stage", "elevation", "surface"].iter().any(|end| variable.name.ends_with(end));
-    if is_an_elevation && says(variable, "positive", &["down"]) {
+    if is_an_elevation && says(variable.text("positive"), &["down"]) {
         return Err(invalid!(
             "{} is positive down; give it as an elevation, and drop the attribute positive",
             variable.name
@@ -169,10 +177,10 @@ fn check_is_understood(variable: &Variable, store: &Store, in_degrees: bool) -> 
     }
     // Places and widths are in degrees too, and whatever is computed from a coordinate inherits its attributes.
     let is_of_the_grid =
-        || says(variable, "units", &ANGLES) && (in_degrees || ["y", "x"].iter().any(|axis| is_angle(store, axis)));
+        || says(unit_of(variable), &ANGLES) && (in_degrees || ["y", "x"].iter().any(|axis| is_angle(store, axis)));
     let example = match quantity(variable) {
         Some((_, example)) if sizes(variable).is_none() && !is_of_the_grid() => example,
-        None if variable.name == "specific_yield" && says(variable, "units", &["%", "cent"]) => "1",
+        None if variable.name == "specific_yield" && says(unit_of(variable), &["%", "cent"]) => "1",
         _ => return Ok(()),
     };
     Err(invalid!(
@@ -184,7 +192,7 @@ fn check_is_understood(variable: &Variable, store: &Store, in_degrees: bool) -> 
 
 /// An axis that states its own unit overrules a projection, which outlives a conversion by hand.
 fn is_left_to_the_map(store: &Store, axis: &str) -> bool {
-    store.get(axis).is_some_and(|axis| length_of(axis).is_none() && !says(axis, "units", &ANGLES))
+    store.get(axis).is_some_and(|axis| length_of(axis).is_none() && !says(unit_of(axis), &ANGLES))
 }
 
 /// In metres, if one of them states it.
@@ -221,7 +229,7 @@ fn check_projections(store: &Store) -> Result<()> {
 
 /// The unit in which dates are saved says nothing of the model's.
 pub(crate) fn is_dated(variable: &Variable) -> bool {
-    says(variable, "units", &["since"])
+    says(unit_of(variable), &["since"])
 }
 
 /// Nor does that of durations, which xarray marks as such.
@@ -235,7 +243,7 @@ pub(crate) fn seconds_in(unit: &str) -> Option<f64> {
 
 /// Until 2025.6 xarray saved durations as plain integers, in the largest unit up to days in which all are whole.
 fn check_is_no_duration(store: &Store, time: &Variable) -> Result<()> {
-    let (unit, size) = (time.text("units"), time_of(time).map_or(DAY, |unit| unit.size));
+    let (unit, size) = (unit_of(time), time_of(time).map_or(DAY, |unit| unit.size));
     let Some(larger) = [1e-6, 1e-3, 1.0, 60.0, 3600.0, DAY].into_iter().find(|&larger| size < larger) else {
         return Ok(());
     };
@@ -265,8 +273,8 @@ fn agreed(
     ))
 }
 
-fn says(variable: &Variable, attribute: &str, words: &[&str]) -> bool {
-    words.iter().any(|word| variable.text(attribute).to_lowercase().contains(word))
+fn says(text: &str, words: &[&str]) -> bool {
+    words.iter().any(|word| text.to_lowercase().contains(word))
 }
 
 fn could_be_degrees(store: &Store, axis: &str) -> bool {
@@ -276,10 +284,10 @@ fn could_be_degrees(store: &Store, axis: &str) -> bool {
 pub(crate) fn is_angle(store: &Store, name: &str) -> bool {
     let Some(axis) = store.get(name).filter(|axis| length_of(axis).is_none()) else { return false };
     let is_named_so = !axis.name.eq_ignore_ascii_case(name)
-        || ["standard_name", "long_name"].into_iter().any(|key| says(axis, key, &["latitude", "longitude"]));
+        || ["standard_name", "long_name"].into_iter().any(|key| says(axis.text(key), &["latitude", "longitude"]));
     let is_mapped_so = || Projection::all(store).any(|map| map.axes() == Axes::Degrees);
     // Names and projections outlive a conversion by hand, so they count only for numbers that could be degrees.
-    says(axis, "units", &ANGLES) || (is_named_so || is_mapped_so()) && could_be_degrees(store, name)
+    says(unit_of(axis), &ANGLES) || (is_named_so || is_mapped_so()) && could_be_degrees(store, name)
 }
 
 /// Whether a store says that its `y` and `x` are no angles.
