@@ -123,15 +123,16 @@ The independent tests of `c0bd6c09` left leads, by area, and suspicions from the
 | reading | CP2 fails for models with two copies | Shown (N684). The promise and that code were the same at `c0bd6c09` |
 | `lost-racks` 27010964 | `verify` of an adjoint is silent | Not repeated, and not traced: that seed was clean again. With an adjoint's rows gone everywhere and three machines destroyed, rebuilt or forgotten, `verify` failed in 0.1 s |
 | `--crowd` 96658840 | It fails if its users begin 4 ms late | Shown: N693 |
-| journal J3 | Fourteen seeds never end | Not settled. At `95704dc2`, with 20 minutes each, 11 were clean. `--chain` 2740022264 and 2730053940 were cut off in `gauss-seidel`, at 2.7e-9 and 8.4e-8. `--chain` 2730016203 **fails**: in a retrial, a job at 3e-10 started afresh by `gauss-seidel`, and was gaining a digit in 130 s when the story's 400 s ran out. By reading, its heads were taken to have run away |
+| journal J3 | Fourteen seeds never end | Shown for one, and gone since N645. At `95704dc2`, with 20 minutes each, 11 were clean. `--chain` 2730016203 failed: a job at 3e-10 started afresh by `gauss-seidel`, and crawled. At `1909b9e7` that seed is clean, in 567 s. The replays agree up to the snapshots at which three jobs started afresh, where they now end and blame rounding. By reading, that is because their heads no longer count as run away. Not settled: `--chain` 2740022264 and 2730053940 were cut off in `gauss-seidel` at `95704dc2`, at 2.7e-9 and 8.4e-8, and were not run again |
 | journal J5 | The forecast's miniature is not certified | Not settled: it needs more than the 7 GB that it was given |
-| journal J9, J30 | An aquifer in rock 1e15 times tighter, at two sites; PageRank at one scattered site | Not run |
+| journal J9 | An aquifer in rock 1e15 times tighter does not converge | Shown: J9, which is open |
+| journal J30 | PageRank at one scattered site steps down | Not there: six jobs on 40,000 pages with no local links, in 18 blocks, on nine workers of one site in three groups 40 ms apart. All were certified by `plain` in under 4 s, one after a kill |
 | journal J10 | Default jobs are not certified in time | Not there: `bench/one-answer` from 9000 to about 9072, four runs each, where only named methods ran out of 20 s; 40 deltas and coasts from 30000, of up to 300,000 cells. At 9053 certified runs differed (N703) |
 | journal J16 | A gradient on `delta` may hang | Not there at a million cells, seed 4914: it steps down to `plain` and takes 10 s. Nothing larger was run |
 | journal J17 | A large hollow drains for ever | Not there: 250,000 cells with a rainless hollow of 40,000 took 119 sweeps |
 | journal J18 | A run that dwells steps down | Not there: none of `bench/regional` 81000 to 81200, of up to 50,000 cells, did |
 | journal J19 | Small aquifers run out of time | Not there: none of about 1,900 from 20000 did. Eight ended by themselves, not certified; whether they have answers is not known |
-| journal J20 | Awkward matrices go on for ever | Not run. By reading, the last method must gain 1% in 1,000 rounds, so they are only slow |
+| journal J20 | Awkward matrices go on for ever | No hang shown: 169 systems of `tests/random_hostile.py`, by the command in two blocks with no time limit, all ended. The slowest was certified after 139 s. In the exact test, 32 of 2,400 jobs were still going after 90 simulated seconds, and were not followed further |
 | journal J26 | A hung disk makes a job step down | Not there in one run of `bench/nightly --side 300 --sicken hung-sync` at a load near 100. The disk was not the coordinator's |
 | journal J28, J29 | Sound workers are set aside; a job waits for its slowest | No hang, in one such run each: 12 workers of three threads on five cores, with none moved; one worker slowed from the start, whose units were moved |
 | pages J94 | A paused block stops `krylov` | No hang: its units were taken over after 1.5 s, and the job was certified |

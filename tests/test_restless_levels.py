@@ -1,5 +1,6 @@
 """Under upstream weighting a wet cell passes water into a dry one, and none comes back. The survey of free levels must see that."""
 
+import json
 from pathlib import Path
 
 import numpy as np
@@ -7,7 +8,9 @@ import pytest
 import xarray as xr
 
 import freewheel
+import support
 from freewheel import layered
+from open_bugs import Breach, promised
 from test_zarr import write
 
 
@@ -31,3 +34,18 @@ def test_a_pond_that_a_lake_can_only_fill_stands_at_its_initial_head_or_else_at_
     for guess in None, np.full(64, 1.0), np.full(64, 18.0):
         heads = freewheel.solve(store, x0=guess, time_limit_s=120).x.reshape(4, 8, 2)
         assert heads[:, 4:] == pytest.approx(level, abs=1e-4)
+
+
+@pytest.mark.xfail(strict=True, raises=Breach, reason="N714: the trickle gathers at the outlet")
+def test_a_rainless_bowl_drains_to_its_outlet(tmp_path):
+    """Timing spares some jobs, which take about 20 sweeps. The others are surveyed again and again."""
+    model = xr.Dataset(coords={"y": 1e3 * np.arange(31), "x": 1e3 * np.arange(31), "layer": [1]})
+    top = 0.01 * np.hypot(model.y - 15e3, model.x - 15e3)
+    model = model.assign(top=top, bottom=top - 5, k=10.0, convertible=True, upstream_weighting=True, initial_head=0.0)
+    model = model.assign(general_head=xr.where(top == 0, -2.0, np.nan), general_head_conductance=100.0)
+    store = write(model, tmp_path / "m.zarr")
+    for _ in range(60):
+        ran = support.freewheel("solve", store, "--blocks", 1, "--time-limit", 20, "--json")
+        job = json.loads(ran.stdout)
+        with promised():
+            assert job["state"] == "converged" and job["sweeps"] <= 100
