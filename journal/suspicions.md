@@ -64,10 +64,10 @@ The independent tests of `c0bd6c09` left leads, by area, and suspicions from the
 | an independent test | `restore --cancel` restarts a healthy local cluster; an abandoned replica is written over | Shown (N670, N671) |
 | services, lead 2 | The first submit after the quota is raised is refused | Shown (N672) |
 | N574's cost | A refused restore leaves a doubtful etcd closed | Still so. [No rule can open it safely](complete-restores.md#what-a-refusal-leaves): N574's two tests stage the two histories that look alike |
-| pages J97 | Small races remain | Shown (J97: the idle site, the drain, the tiny quota). Not there: 150 submissions by two clients on shared edited models with `--keep-last 1`; 120 lists of 120 batches with a compaction every 20 ms. A service with the wrong site whose twin is down was not run |
+| pages J97 | Small races remain | Shown (J97: the idle site, the drain, the tiny quota). Not there: 150 submissions by two clients on shared edited models with `--keep-last 1`; 120 lists of 120 batches with a compaction every 20 ms. A worker with the wrong site whose twin is down: shown (N707) |
 | journal J22 | Workers that share a limit each budget from all of it | Shown (J22). Long lists of jobs were not tried |
-| pages J59 | An abort in a job's work kills many workers | As H2 says, and only with a planted defect. Of three workers, a panic killed none, an abort in a unit 3 or 4 times, and one in the making of a member 10 times. Each job or batch ended, a sound model was solved after each job, and the model was taken again once the defect had gone. Every worker with a block meets an abort at once, so only a process for each job would spare them |
-| journal J21 | Under an untold limit, workers are killed with no job | Only at 14 MB, which leaves a worker next to nothing: nine workers with a model and no job had 59 kills in 15 s, and 3 in the next 15. At 40 MB there were none. No fix: a worker cannot keep within a limit that it cannot see |
+| pages J59 | An abort in a job's work kills many workers | As H2 says, and only with a planted defect. Of three workers, a panic killed none, an abort in a unit 3 or 4 times, and one in the making of a member 10 times. Each job or batch ended, a sound model was solved after each job, and the model was taken again once the defect had gone. Every worker with a block meets an abort at once, so only a process for each job would spare them. Four such jobs in a row, with 11 deaths, ended neither another's endless job nor a batch beside them |
+| journal J21 | Under an untold limit, workers are killed with no job | Only at 14 MB, which leaves a worker next to nothing: nine workers with a model and no job had 59 kills in 15 s, and 3 in the next 15. At 40 MB there were none. With one worker's blobs deleted, so that they were copied, 40 s had no kills at 40 MB, 59 at 20 and 119 at 14, and none in the last 10 s of any. No fix: a worker cannot keep within a limit that it cannot see |
 | pages J98 | Some fixes were never seen to cure their bug | Not there for N522: 16 loads and reloads, in 10 of which the coordinator was killed midway, all succeeded. N301's absent site, N210, N59, V8, N303 and O10 were not staged |
 | journal J14 | A load of many blocks never ends | Not there: 12,000 blocks were loaded on 36 workers on four crowded cores in 95 s, though a lead took office 18 times |
 | pages J86 | Weaknesses of gateways | No stop was shown: with 3,000 idle callers at a test cluster's gateway, three jobs of three were certified, and it held 27 MB. The rest are as gateways.md and operating.md say, by reading |

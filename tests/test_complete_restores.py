@@ -181,6 +181,27 @@ def test_what_a_late_machine_knows_is_kept_although_its_disk_gives_errors(site, 
     assert b"only-c-knows" in kept.read_bytes()
 
 
+def test_a_backup_that_cannot_be_read_is_not_replaced(site, tmp_path, monkeypatch):
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", tmp_path / "open.so", ROOT / "tests/failing_open.c"], check=True)
+    site.open("ab")
+    site.run("backup", backup := tmp_path / "catalog").json()
+    former, _ = backup.read_bytes(), site.solve()
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(tmp_path / "open.so")), patch.setenv("FAILURES", "1000")
+        refused = site.run("backup", backup)
+    assert refused.status and "may be a better backup" in refused.stdout and backup.read_bytes() == former
+    site.run("backup", backup).json()
+    assert backup.read_bytes() != former
+
+
+def test_a_worker_starts_although_it_cannot_enter_the_folder_of_lineages(site):
+    site.prepare("a"), site.start("etcd")
+    (lineages := site.folder / "keys/lineages").mkdir(0), site.callback(lineages.chmod, 0o700)
+    as_a_user = ["setpriv", "--bounding-set=-dac_override,-dac_read_search", "--inh-caps=-all"] * (os.geteuid() == 0)
+    site.callback(stop, subprocess.Popen([*as_a_user, program("freewheel"), *site.words("a"), "--cluster", site.file]))
+    site.await_workers(1)
+
+
 def test_a_backup_that_a_restore_has_left_out_is_neither_passed_over_nor_written_over(site, tmp_path):
     site.open("abc")
     monday, tuesday = tmp_path / "monday", tmp_path / "tuesday"
@@ -366,7 +387,8 @@ def test_cancelling_no_restore_leaves_a_local_cluster_running(tmp_path):
         assert [cluster.pid(name) for name in ("etcd0", *cluster.workers)] == before
 
 
-def test_what_was_done_on_an_old_copy_of_etcd_is_not_written_over_on_the_true_one(site, tmp_path):
+@pytest.mark.parametrize("has_room", [True, False])
+def test_what_was_done_on_an_old_copy_of_etcd_is_not_written_over_on_the_true_one(site, tmp_path, has_room):
     site.open("ab")
     site.stop("b", "etcd"), shutil.copytree(site.etcd_folder, tmp_path / "copy"), site.start("etcd")
     site.run("token", "add", "true", "--role", "reader").json()
@@ -377,6 +399,8 @@ def test_what_was_done_on_an_old_copy_of_etcd_is_not_written_over_on_the_true_on
     wait_until(lambda: b"abandoned" in (folder / "catalog").read_bytes(), "the replica")
     site.stop("b", "etcd"), shutil.rmtree(site.etcd_folder), (tmp_path / "true").rename(site.etcd_folder)
     (folder / "lineage.json").unlink()
+    if not has_room:
+        (draft := folder / "catalog.part").unlink(missing_ok=True), draft.symlink_to("/dev/full")
     site.start("etcd", *"ab"), site.solve()
     (kept,) = folder.glob("catalog.passed-over-*")
     assert b"abandoned" in kept.read_bytes() and kept.name in site.run("doctor").stdout

@@ -1,13 +1,20 @@
 """A member of etcd whose folder was put back from a copy does not vote before it has caught up."""
 
 import contextlib
+import json
 import os
 import shutil
+import ssl
+import subprocess
+import urllib.request
 
 import pytest
 
+from host_site import stop
 from lab import wait_until
-from test_absent_members import A, B, C, ThreeSites, sites  # noqa: F401
+from lab.build import program
+from open_bugs import Breach, promised
+from test_absent_members import NEW_C, A, B, C, ThreeSites, sites  # noqa: F401
 
 
 def in_place_of(copy, folder):
@@ -16,6 +23,10 @@ def in_place_of(copy, folder):
 
 def over_it(copy, folder):
     shutil.copytree(copy, folder, dirs_exist_ok=True, copy_function=shutil.copyfile)
+
+
+def over_it_with_its_times(copy, folder):
+    subprocess.run(["cp", "-aT", copy, folder], check=True)
 
 
 def what_differs(copy, folder):
@@ -34,7 +45,7 @@ def move_to_another_disk(folder):
     in_place_of(shutil.copytree(folder, folder.with_name("moved")), folder)
 
 
-@pytest.mark.parametrize("put_back", [in_place_of, over_it, what_differs])
+@pytest.mark.parametrize("put_back", [in_place_of, over_it, over_it_with_its_times, what_differs])
 def test_it_does_not_elect_one_that_is_behind(sites, tmp_path, put_back):  # noqa: F811
     folder, deleted = tmp_path / "data/etcd-c", sites.solve()
     sites.stop(B, C, *"cf"), shutil.copytree(folder, tmp_path / "copy"), sites.start(C)
@@ -54,6 +65,67 @@ def test_it_catches_up_unaided_while_the_others_run(sites, tmp_path):  # noqa: F
     sites.start(A), sites.stop(C), in_place_of(tmp_path / "copy", folder), sites.start(C)
     wait_until(lambda: "The copy is kept" in sites.log(C), "it to join anew")
     assert [first, sites.rely_on_c()] == sites.jobs()
+
+
+def ask_a_about_members(three, what, **body):
+    keys = three.folder / "keys"
+    (tls := ssl.create_default_context(cafile=keys / "authority.pem")).load_cert_chain(
+        keys / "etcd.pem", keys / "etcd.key"
+    )
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls))
+    url = f"https://127.0.0.1:{three.port}/v3/cluster/member/{what}"
+    with contextlib.suppress(OSError), opener.open(url, json.dumps(body).encode(), 10) as answer:
+        return json.load(answer)
+
+
+@pytest.mark.parametrize("command", [C, NEW_C])
+def test_one_that_was_stopped_between_its_removal_and_its_addition_joins(sites, tmp_path, command):  # noqa: F811
+    def is_removed():
+        members = (ask_a_about_members(sites, "list") or {}).get("members", [])
+        for it in (it for it in members if it["name"] == "c"):
+            ask_a_about_members(sites, "remove", ID=it["ID"])
+        return len(members) == 2
+
+    sites.stop(C), (tmp_path / "data/etcd-c/member").rename(tmp_path / "data/etcd-c/member.set-aside-1")
+    wait_until(is_removed, "its removal")
+    sites.start(command)
+    assert [sites.rely_on_c()] == sites.jobs()
+
+
+def test_one_that_was_moved_to_a_disk_with_no_room_for_two_folders_starts(sites, tmp_path):  # noqa: F811
+    sites.stop(C), (folder := tmp_path / "data/etcd-c").rename(f"{folder}.old")
+    script = (
+        'mkdir "$0"; mount -t tmpfs -o size=175m,mode=700 tmpfs "$0"; cp -aT --sparse=never "$0.old" "$0"; exec "$@"'
+    )
+    alone = ["unshare", *["--map-root-user"] * (os.geteuid() != 0), "--mount", "sh", "-ec", script, folder]
+    sites.callback(
+        stop, member := subprocess.Popen([*alone, program("freewheel"), *C.split(), "--cluster", sites.file])
+    )
+    wait_until(lambda: os.readlink(f"/proc/{member.pid}/exe").endswith("/etcd"), "it to start")
+    sites.stop(A)
+    assert [sites.solve()] == sites.jobs()
+
+
+@pytest.mark.xfail(strict=True, raises=Breach, reason="N704: nothing in the folders shows that they are old")
+@pytest.mark.parametrize("old", ["left behind", "unstamped", "all"])
+def test_nor_does_an_old_folder_that_bears_no_sign_of_it(sites, tmp_path, old):  # noqa: F811
+    """A folder that a move has left behind is as one on a disk that was put back from an image."""
+    folders, deleted = [tmp_path / f"data/etcd-{it}" for it in ("abc" if old == "all" else "c")], sites.solve()
+    sites.stop(A, B, C, *"cf")
+    for folder in folders:
+        shutil.copytree(folder, copy := tmp_path / folder.name)
+        if old != "all":
+            (copy / "member/stamp").unlink()
+        if old == "left behind":
+            folder.rename(tmp_path / "swap"), copy.rename(folder), (tmp_path / "swap").rename(copy)
+    sites.start(A, C)
+    sites.run("delete", "--job", deleted).json()
+    sites.stop(*sites.processes)
+    for folder in folders:
+        in_place_of(tmp_path / folder.name, folder)
+    sites.start(B, C, *"cf")
+    with promised():
+        assert sites.run("status", deleted, "--near", "c", "--patience", 60).status
 
 
 def test_folders_may_be_moved_to_other_disks(sites, tmp_path):  # noqa: F811

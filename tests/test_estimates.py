@@ -6,41 +6,59 @@ import numpy as np
 import pytest
 import xarray as xr
 
+from open_bugs import Breach, promised
 from test_containment import WORKERS, WatchedCluster
 from test_crowds import plain
 from test_room import PROGRAM_MB
 from test_zarr import write
 
 
-class Outgrown(Exception):
-    pass
+def limit_to(cluster, mb):
+    cluster.prefix = ["env", f"FREEWHEEL_MEMORY_MB={PROGRAM_MB + mb}"]
+    cluster.restart()
+    cluster.until("/v1/cluster", lambda it: 0.9 < (it["sites"][0]["memory_bytes"] or 0) / (WORKERS * 1e6 * mb) <= 1)
 
 
-UNCOUNTED = pytest.mark.xfail(
-    strict=True, raises=Outgrown, reason="J6: changes, and boundaries in every cell, are not counted"
-)
+def said_to_need(cluster, **job):
+    refusal = cluster.insist("POST", "/v1/jobs", job)[1]["error"]["message"]
+    return float(re.search(r"needs about ([\d.]+) MB", refusal)[1])
 
 
-@pytest.mark.parametrize(
-    "own", [{}, pytest.param({"changes": [{"variable": "k", "scale": 2}]}, marks=UNCOUNTED)], ids=["plain", "changed"]
-)
+def with_few_boundaries(model):
+    model = model.drop_vars(["general_head", "general_head_conductance"])
+    return model.assign(fixed_head=xr.where(model.x % 20_000 == 0, 20.0, np.nan))
+
+
+@pytest.mark.parametrize("own", [{}, {"changes": [{"variable": "k", "scale": 2}]}], ids=["plain", "changed"])
 def test_one_layer_fits_in_what_it_is_said_to_need(tmp_path, own):
-    def limit_to(mb):
-        cluster.prefix = ["env", f"FREEWHEEL_MEMORY_MB={PROGRAM_MB + mb}"]
-        cluster.restart()
-        cluster.until("/v1/cluster", lambda it: 0.9 < (it["sites"][0]["memory_bytes"] or 0) / (WORKERS * 1e6 * mb) <= 1)
-
-    model, job = plain(1400), {"model": "thin", "rtol": 1e-3}
-    if not own:
-        model = model.drop_vars(["general_head", "general_head_conductance"])
-        model["fixed_head"] = xr.where(model.x % 20_000 == 0, 20.0, np.nan)
+    model, job = plain(1400) if own else with_few_boundaries(plain(1400)), {"model": "thin", "rtol": 1e-3}
     with WatchedCluster(tmp_path) as cluster:
         cluster.run("load", write(model, tmp_path / "thin.zarr"), "--blocks", 36).json()
-        limit_to(40)
-        refusal = cluster.insist("POST", "/v1/jobs", job | own | {"key": "asks"})[1]["error"]["message"]
-        limit_to(round(1.5 * float(re.search(r"needs about ([\d.]+) MB", refusal)[1]) / WORKERS) - PROGRAM_MB)
+        limit_to(cluster, 40)
+        limit_to(cluster, round(1.5 * said_to_need(cluster, **job, **own, key="asks") / WORKERS) - PROGRAM_MB)
         ended = cluster.end_of(**job, **own, key="fits")
         assert cluster.deaths == 0
-        if "more than was estimated" in str(ended["message"]):
-            raise Outgrown(ended["message"])
-        assert ended["certified"]
+        assert ended["certified"], ended["message"]
+
+
+def test_a_change_of_k_is_charged_only_where_it_is(tmp_path):
+    with WatchedCluster(tmp_path) as cluster:
+        cluster.run("load", write(plain(1400), tmp_path / "thin.zarr"), "--blocks", 36).json()
+        limit_to(cluster, 40)
+        usual = said_to_need(cluster, model="thin", key="usual")
+        corner, everywhere = (
+            said_to_need(cluster, model="thin", key=key, changes=[{"variable": "k", "scale": 2, **where}])
+            for key, where in {"corner": {"row": [0, 9], "column": [0, 9]}, "everywhere": {}}.items()
+        )
+        assert usual <= corner < 1.05 * usual and everywhere > 1.4 * usual
+
+
+@pytest.mark.xfail(strict=True, raises=Breach, reason="J6: boundaries in every cell are not counted")
+def test_a_boundary_in_every_cell_is_counted(tmp_path):
+    with WatchedCluster(tmp_path) as cluster:
+        for name, model in {"dense": plain(1400), "sparse": with_few_boundaries(plain(1400))}.items():
+            cluster.run("load", write(model, tmp_path / f"{name}.zarr"), "--blocks", 36).json()
+        limit_to(cluster, 40)
+        dense, sparse = (said_to_need(cluster, model=name, key=name) for name in ("dense", "sparse"))
+        with promised():
+            assert dense > 1.1 * sparse

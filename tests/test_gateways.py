@@ -11,10 +11,11 @@ import pytest
 
 from basin import Basin
 from institutions import Trial, play
-from lab import Fleet, Lab
+from lab import Fleet, Lab, wait_until
 from lab.build import ROOT, program, tool
 from lab.firewalls import WalledSites
 from lab.network import why_no_namespaces
+from open_bugs import Breach, promised
 from support import BAD_INPUT
 from test_systemd import DATA, Computer, control_groups
 
@@ -68,6 +69,23 @@ def test_a_service_that_is_told_the_wrong_site_takes_nobodys_place(sites, servic
     assert "another machine answers" in impostor.communicate(timeout=30)[1] and impostor.returncode == BAD_INPUT
     machine.start()
     sites.wait_for_workers()
+
+
+@pytest.mark.xfail(strict=True, raises=Breach, reason="N707: only its twin's answer shows that it is at the wrong site")
+def test_nor_does_a_worker_whose_twin_is_down(tmp_path):
+    with Trial("users", 0, True, None).consortium() as sites, (log := tmp_path / "log").open("w") as output:
+        shutil.copy(sites.file, tmp_path)
+        (tmp_path / "credentials").symlink_to(sites.credentials)
+        (twin,) = (it for it in sites.workers if it.site == 0 and it.address == sites.workers[3].address)
+        twin.kill(), sites.workers[3].kill()
+        command = sites.command(0, "worker", "--cluster", tmp_path / sites.file.name)
+        impostor = sites.workers[3].spawn(command, stdout=output, stderr=output)
+        try:
+            wait_until(lambda: impostor.poll() is not None or "is ready" in log.read_text(), "it to start or stop")
+        finally:
+            impostor.kill()
+        with promised():
+            assert impostor.wait() == BAD_INPUT
 
 
 def test_the_page_has_an_address_that_a_browser_can_reach(sites):

@@ -20,5 +20,5 @@ Copies of most members could also be kept closed until every disk has come, as a
 A folder has no stamp until this build has started on it. The members of a local cluster have none.
 
 **Attempt to break it.** A first form went by the time at which an inode changed, and an independent test broke it. `chown -R` passed for a copy, so a rolling restart lost the majority, and one true copy passed for most.
-The cure has a price: a copy that is written into the old files and keeps its times, as by `cp -a` onto a folder that was not emptied, is not noticed.
+The cure then missed `cp -a` onto a folder that was not emptied, so each start now makes a new anchor. What is still missed is [N704](N704-an-old-folder-with-no-sign-of-it-votes.md).
 Two moved members of five were also both set aside, and waited for each other. Where the others work but one is down, a copy now starts as it is, and follows their leader.

@@ -19,6 +19,9 @@ const CELL_BYTES: f64 = 65.0;
 const SLOT_BYTES: f64 = 55.0;
 /// What a column takes is slight beside its cells, unless it has only one (journal/bugs/J6-admission-counts-too-little.md).
 const ONLY_LAYER_BYTES: f64 = 40.0;
+/// A cell of a job's own matrix is held beside the model's. Among other layers and as the only one, that takes about so much.
+const VARIED_BYTES: f64 = 16.0;
+const VARIED_ONLY_LAYER_BYTES: f64 = 80.0;
 /// So much more for a cell that is nonlinear, and for each column of such cells.
 const NONLINEAR_BYTES: f64 = 20.0;
 const TANGENT_COLUMN_BYTES: f64 = 160.0;
@@ -50,15 +53,21 @@ fn working_bytes(method: Method) -> f64 {
 
 #[derive(Clone, Copy)]
 pub(crate) struct Footprint<'a> {
-    layout: &'a Layout,
+    pub layout: &'a Layout,
     entries_per_row: f64,
+    varied_part: f64,
 }
 
 impl<'a> Footprint<'a> {
     pub fn of(layout: &'a Layout) -> Self {
         // A grid's count is only a bound when it has holes, and its cells have six neighbours at most.
         let entries_per_row = if layout.has_holes() { 7.0 } else { layout.nonzeros as f64 / layout.unknowns as f64 };
-        Self { layout, entries_per_row }
+        Self { layout, entries_per_row, varied_part: 0.0 }
+    }
+
+    /// For a job whose matrix is not the model's in so many blocks.
+    pub fn varied_in(self, blocks: u32) -> Self {
+        Self { varied_part: (f64::from(blocks) / self.layout.blocks.len() as f64).min(1.0), ..self }
     }
 
     /// Memory for each of these units, which are those of one site.
@@ -98,7 +107,10 @@ impl<'a> Footprint<'a> {
                 in_frames(grid) + NONLINEAR_BYTES + of_column / f64::from(grid.layers) + of_bodies
             }
             (Method::GridTiers, Some(grid)) if nonlinear.is_none() => {
-                in_frames(grid) + if grid.layers == 1 && origin.is_some() { ONLY_LAYER_BYTES } else { 0.0 }
+                let is_thin = grid.layers == 1 && origin.is_some();
+                let (more, varied) =
+                    if is_thin { (ONLY_LAYER_BYTES, VARIED_ONLY_LAYER_BYTES) } else { (0.0, VARIED_BYTES) };
+                in_frames(grid) + more + varied * self.varied_part
             }
             _ => self.row_bytes() + self.entries_per_row * working_bytes(method),
         };

@@ -235,6 +235,9 @@ impl JobSpec {
 pub struct Departure {
     /// The mark of any [matrix of its own](crate::OwnMatrix).
     pub matrix: Option<u64>,
+    /// In how many blocks that is not the model's.
+    #[serde(default)]
+    pub varied_blocks: u32,
     /// See [`JobRecord::changes`].
     pub changes: Option<Arc<str>>,
     /// See [`JobRecord::timetable`].

@@ -93,6 +93,10 @@ impl<'a, const N: usize> Commission<'a, N> {
         hash.0.first_chunk().copied().map(u64::from_le_bytes).filter(|_| !self.marks_of_matrices.is_empty())
     }
 
+    pub fn varied_blocks(&self) -> u32 {
+        self.marks_of_matrices.len() as u32
+    }
+
     /// To be called after [`Self::fulfil`], and before what was made is recorded.
     pub async fn hold_to(&mut self, sources: &Sources) -> Result<()> {
         let Reservation { client, layout, .. } = self.reservation;

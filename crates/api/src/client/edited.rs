@@ -158,6 +158,7 @@ impl Client {
         loop {
             commission.hold_to(&sources).await?;
             ([submission.rhs], submission.matrix) = (made.map(Some), commission.matrix());
+            submission.varied_blocks = submission.matrix.map(|_| commission.varied_blocks());
             submission.stresses_hash = stresses_hash;
             submission.timetable = commission.timetable.clone().map(Box::new);
             submission.x0 = self.copy_past(&submission, &reservation, &uploading).await?;

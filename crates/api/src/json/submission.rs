@@ -89,6 +89,9 @@ pub struct Submission {
     /// The mark of the matrix that the right-hand side brings with it, if it brings one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub matrix: Option<u64>,
+    /// In how many blocks that is not the model's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub varied_blocks: Option<u32>,
     /// When its `time_step` begins and ends.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
@@ -201,7 +204,8 @@ impl Submission {
         // Every field is named, so that no new one is left open unseen.
         #[rustfmt::skip]
         let Self {
-            stresses_hash, grown, past, stores, original, inactive_wells, changed, matrix, timetable, is_from_initial_heads,
+            stresses_hash, grown, past, stores, original, inactive_wells, changed, matrix, varied_blocks, timetable,
+            is_from_initial_heads,
             member: _, model: _, key: _, replaces: _, night: _, gallery: _, stresses: _, time_step: _, rhs: _, edits: _,
             conductivity: _, changes: _, step: _, from_job: _, x0: _, rtol: _, atol: _, reduction: _, norm: _, max_error: _,
             time_limit_s: _, status_share: _, method: _, audit: _, priority: _, kind: _, keep_last: _, follows: _,
@@ -215,6 +219,7 @@ impl Submission {
             ("inactive_wells", inactive_wells.is_some()),
             ("changed", changed.is_some()),
             ("matrix", matrix.is_some()),
+            ("varied_blocks", varied_blocks.is_some()),
             ("timetable", timetable.is_some()),
             ("is_from_initial_heads", *is_from_initial_heads),
         ];

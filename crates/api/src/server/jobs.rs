@@ -303,7 +303,8 @@ async fn spec(gateway: &Gateway, mut submission: Submission, model: &ModelRecord
     let (matrix, changes) = (submission.matrix, submission.changed.map(|it| it.recorded().into()));
     let timetable = submission.timetable.map(|it| serde_json::json!(it).to_string().into());
     let departs = matrix.is_some() || changes.is_some() || timetable.is_some();
-    let departure = departs.then(|| protocol::Departure { matrix, changes, timetable }.into());
+    let varied_blocks = submission.varied_blocks.unwrap_or(0);
+    let departure = departs.then(|| protocol::Departure { matrix, varied_blocks, changes, timetable }.into());
     Ok(JobSpec {
         departure,
         original,

@@ -12,7 +12,7 @@ use freewheel_node::{
     Credentials,
     etcd::{
         Entrance, Member, admit_newcomer, check_returner, check_version, has_run_in, hold_back_a_copy, is_a_copy,
-        make_room, replace_member, stamp_as_the_original,
+        is_set_aside, make_room, replace_member, stamp_as_the_original,
     },
     gateways::{Forwarder, inside},
 };
@@ -78,7 +78,7 @@ impl Etcd {
             check_is_ours(member.client, &gateways, &credentials).await?;
         }
         let (entrance, members) = if self.replace {
-            if fs::read_dir(&folder).is_ok_and(|mut entries| entries.next().is_some()) {
+            if fs::read_dir(&folder).is_ok_and(|mut entries| !entries.all(|it| it.as_ref().is_ok_and(is_set_aside))) {
                 let folder = folder.display();
                 return Err(Failure::bad_input(format!(
                     "{folder} is not empty; stop that member and move it away first"

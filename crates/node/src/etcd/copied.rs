@@ -13,6 +13,9 @@ use std::{
 use super::member::{STATE, files_in};
 
 const ANCHOR: &str = "anchor";
+const SET_ASIDE: &str = "member.set-aside-";
+/// etcd begins with two files for its log, and allocates them whole.
+const LOG_BYTES: u64 = 2 * (64 << 20);
 
 pub(super) fn stamp_in(folder: &Path) -> PathBuf {
     folder.join(STATE).join("stamp")
@@ -28,15 +31,14 @@ pub fn is_a_copy(folder: &Path) -> bool {
             > Some(Duration::from_secs(1))
 }
 
-/// For a folder in which the member is about to run.
+/// For a folder in which the member is about to run. Each run has a new anchor, which shows an earlier run's files that are
+/// written over these in place.
 pub fn stamp_as_the_original(folder: &Path) -> io::Result<()> {
     let (state, stamp) = (folder.join(STATE), stamp_in(folder));
-    if time_of_the_anchor(folder).is_ok_and(|time| fs::read_to_string(&stamp).is_ok_and(|it| it == time)) {
-        return Ok(());
-    }
     freewheel_model::create_folder(&state, 0o700)?;
     let mut stamp = File::create(stamp)?;
     stamp.sync_all()?;
+    _ = fs::remove_file(state.join(ANCHOR));
     File::create(state.join(ANCHOR))?.sync_all()?;
     File::open(state)?.sync_all()?;
     stamp.write_all(time_of_the_anchor(folder)?.as_bytes()).and_then(|()| stamp.sync_all())
@@ -49,9 +51,19 @@ fn time_of_the_anchor(folder: &Path) -> io::Result<String> {
     Ok(format!("{} {}\n", anchor.created().map_or(0, nanoseconds), nanoseconds(anchor.modified()?)))
 }
 
+/// Whether the disk could not take what a newcomer is sent, were the copy kept.
+pub(super) fn lacks_room_for_another(folder: &Path) -> bool {
+    let records = folder.join(STATE).join("snap/db").metadata().map_or(0, |it| it.len());
+    rustix::fs::statvfs(folder).is_ok_and(|it| it.f_bavail.saturating_mul(it.f_frsize) < LOG_BYTES + 2 * records)
+}
+
+pub fn is_set_aside(entry: &fs::DirEntry) -> bool {
+    entry.file_name().to_string_lossy().starts_with(SET_ASIDE)
+}
+
 /// It stays within the folder, which may be a disk of its own. Returns where.
 pub(super) fn set_aside(folder: &Path) -> io::Result<PathBuf> {
-    let aside = folder.join(format!("{STATE}.set-aside-{}", UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()));
+    let aside = folder.join(format!("{SET_ASIDE}{}", UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()));
     fs::rename(folder.join(STATE), &aside)?;
     File::open(folder)?.sync_all().map(|()| aside)
 }

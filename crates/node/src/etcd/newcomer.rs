@@ -50,9 +50,10 @@ pub async fn admit_newcomer(
     // Others count on one that has greeted them, so it must be able to start.
     try_out(folder).trying_to(format_args!("write to {}", folder.display()))?;
     let (listener, meeting) = Meeting::open(credentials, newcomer, Some(folder)).await?;
+    let was_a_member = fs::read_dir(folder).into_iter().flatten().flatten().any(|it| copied::is_set_aside(&it));
     tokio::select! {
         never = meeting.listen(&listener) => match never {},
-        admitted = meeting.attend(members, newcomer, tell) => admitted,
+        admitted = meeting.attend(members, newcomer, was_a_member, tell) => admitted,
     }
 }
 
@@ -111,6 +112,12 @@ pub async fn hold_back_a_copy(
     }
     // It may be the others that have lost their folders, and this the last copy.
     super::check_returner(credentials, members, own, folder).await?;
+    if copied::lacks_room_for_another(folder) {
+        tell(
+            "this member's folder is a copy, and its disk has no room for a second, so it follows the others as it is",
+        );
+        return Ok(());
+    }
     let aside = copied::set_aside(folder).trying_to(format_args!("write to {}", folder.display()))?;
     tell(&format!("this member's folder was a copy, so it joins etcd anew. The copy is kept as {}", aside.display()));
     Ok(())
@@ -190,7 +197,14 @@ impl Meeting {
         }
     }
 
-    async fn attend(&self, members: &[Member], own: &Member, tell: impl Fn(&str)) -> Result<(Entrance, Vec<Member>)> {
+    /// One that `was_a_member` may have been stopped between removing itself and adding itself anew.
+    async fn attend(
+        &self,
+        members: &[Member],
+        own: &Member,
+        was_a_member: bool,
+        tell: impl Fn(&str),
+    ) -> Result<(Entrance, Vec<Member>)> {
         let others = Vec::from_iter(members.iter().filter(|&member| member != own));
         let clients = Vec::from_iter(others.iter().map(|member| member.client));
         let (mut rounds, mut told) = (0, String::new());
@@ -205,7 +219,8 @@ impl Meeting {
             }
 
             roll_call::check_are_one(&answers)?;
-            if let Some((other, _)) = answers.iter().find(|(_, list)| !list.has(own)) {
+            let without_it = answers.iter().find(|(_, list)| !list.has(own));
+            if let Some((other, _)) = without_it.filter(|_| !was_a_member) {
                 return Err(no_member(*other, own));
             }
             let is_silent = |list: &MemberList, it: &Member| list.has(it) && !answers.contains_key(&it.client);
@@ -213,7 +228,7 @@ impl Meeting {
                 None => {
                     "waiting for etcd's other members: a new etcd begins once most of them have started empty".into()
                 }
-                Some(list) if !answers.values().any(|list| list.has_started(own)) => {
+                Some(list) if without_it.is_none() && !answers.values().any(|list| list.has_started(own)) => {
                     return Ok((Entrance::Joining, list.described_by(members)));
                 }
                 // etcd would remove this member, and then refuse to add it.

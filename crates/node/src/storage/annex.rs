@@ -23,8 +23,9 @@ impl Folder {
         Ok(folder)
     }
 
+    /// There is none in a folder that this user cannot enter, as one that a worker run by root has made.
     fn annex(&self) -> Option<PathBuf> {
-        Some(self.annexes.as_ref().filter(|it| it.is_dir())?.join(format!("{}.json", self.id())))
+        Some(self.annexes.as_ref().filter(|it| it.join(".").is_dir())?.join(format!("{}.json", self.id())))
     }
 
     pub(super) fn annexed_lineage(&self) -> Result<Option<Lineage>> {

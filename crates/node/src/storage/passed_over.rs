@@ -33,7 +33,12 @@ pub fn keep(replica: &Path, keeping: impl Fn(Option<Mark>) -> Option<Keeping>) -
         Some(Keeping::Moved) => fs::rename(replica, &kept),
         Some(Keeping::Copied) => fs::copy(replica, &draft)
             .and_then(|_| File::open(&draft)?.sync_all())
-            .and_then(|()| fs::rename(&draft, &kept)),
+            .and_then(|()| fs::rename(&draft, &kept))
+            // A full disk must not keep its worker from starting.
+            .or_else(|_| {
+                _ = fs::remove_file(&draft);
+                fs::rename(replica, &kept)
+            }),
     };
     let synced = made.and_then(|()| File::open(replica.with_file_name("."))?.sync_all());
     synced.trying_to(format_args!("keep {}", kept.display()))?;

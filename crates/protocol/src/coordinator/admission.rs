@@ -41,7 +41,8 @@ impl Coordinator {
         if spec.member.is_none() {
             self.check_room_in_queue(spec.options.priority)?;
         }
-        sites.check_room_for_job(&layout, method, self.copies, self.has_fitted(spec))?;
+        let varied_blocks = spec.departure.as_ref().map_or(0, |it| it.varied_blocks);
+        sites.check_room_for_job(&layout, method, varied_blocks, self.copies, self.has_fitted(spec))?;
         sites.check_past_kills(&layout, &model, method, self.copies)?;
         let mut manifests = self.uploads_of(spec, &layout)?;
         let is_step = model.derivation.as_ref().is_some_and(|it| it.difference == Difference::Stepped)

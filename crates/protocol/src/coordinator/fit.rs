@@ -31,7 +31,7 @@ impl Sites {
     pub fn check_room_for_model(&self, layout: &Layout, copies: usize, has_fitted: bool) -> Result<(), Refusal> {
         let footprint = Footprint::of(layout);
         let on_disk = |block| footprint.model_on_disk(block).saturating_add(footprint.job_on_disk(block));
-        self.check_room("model", layout, Method::ladder(layout)[0], copies, has_fitted, on_disk)?;
+        self.check_room("model", footprint, Method::ladder(layout)[0], copies, has_fitted, on_disk)?;
         let largest = layout.block_ids().map(|block| footprint.model_on_disk(block)).max().unwrap_or(0);
         if largest > MAX_BLOB_BYTES as u64 {
             let (largest, most) = (name_bytes(largest), name_bytes(MAX_BLOB_BYTES as u64));
@@ -46,11 +46,12 @@ impl Sites {
         &self,
         layout: &Layout,
         method: Method,
+        varied_blocks: u32,
         copies: usize,
         has_fitted: bool,
     ) -> Result<(), Refusal> {
-        let footprint = Footprint::of(layout);
-        self.check_room("job", layout, method, copies, has_fitted, |block| footprint.job_on_disk(block))
+        let footprint = Footprint::of(layout).varied_in(varied_blocks);
+        self.check_room("job", footprint, method, copies, has_fitted, |block| footprint.job_on_disk(block))
     }
 
     /// Refuses a job if its model and method have lately had a site's workers killed, and no longer fit there. It runs
@@ -84,7 +85,7 @@ impl Sites {
     fn check_room(
         &self,
         what: &str,
-        layout: &Layout,
+        footprint @ Footprint { layout, .. }: Footprint,
         method: Method,
         copies: usize,
         has_fitted: bool,
@@ -97,7 +98,7 @@ impl Sites {
         // A site that has too few machines, or has not reported, is waited for or refused on those grounds.
         for (site, state) in self.states(layout).filter(|(_, state)| state.room.machines >= copies) {
             let here = Vec::from_iter(roles.iter().filter(|role| layout.sites[usize::from(role.site)] == site));
-            let (blocks, room) = (Vec::from_iter(Footprint::of(layout).memory_of_units(&here, method)), &state.room);
+            let (blocks, room) = (Vec::from_iter(footprint.memory_of_units(&here, method)), &state.room);
             let disk = layout.blocks_at(site).map(&on_disk).fold(0, u64::saturating_add);
             let [needed, free] = [disk, room.disk].map(|bytes| name_bytes(bytes.saturating_mul(copies as u64)));
             accounts.push(format!("{}; on disk it needs {needed} and has {free} free", account(site, &blocks, room)));

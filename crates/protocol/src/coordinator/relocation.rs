@@ -43,7 +43,7 @@ impl Coordinator {
     /// A twin was admitted for the usual method only. A job that it cannot hold must stay, to resume if its site returns.
     pub(super) fn check_room_on(&self, twin: ModelId, method: Option<Method>, sites: &Sites) -> Result<(), Refusal> {
         let layout = &self.ledger.wanted.layouts[&twin];
-        method.map_or(Ok(()), |method| sites.check_room_for_job(layout, method, self.copies, false))
+        method.map_or(Ok(()), |method| sites.check_room_for_job(layout, method, 0, self.copies, false))
     }
 
     pub(super) fn lacks_room_to_move(&self, job: &JobRecord, sites: &Sites) -> bool {

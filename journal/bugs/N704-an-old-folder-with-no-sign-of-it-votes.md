@@ -1,0 +1,28 @@
+# N704 An old folder of etcd that bears no sign of it votes at once
+
+Status: open
+
+Found by: an independent test of [N667](N667-a-copied-member-of-etcd-votes.md), and a check of the promises (W15).
+
+Tests: `tests/test_copied_members.py::test_nor_does_an_old_folder_that_bears_no_sign_of_it`
+
+**How it showed.** In N667's story a deleted job is still served, while every member and worker that knows better is down, if:
+
+- the folder is the one that a move left behind, which is also how a disk's image looks;
+- it is a copy without a stamp, as from before format 10;
+- most members were put back from copies, without `freewheel restore`.
+
+By reading, the same goes for a copy that was made during a member's last run and is written over its files with their times, and for a snapshot from the time of a refused restore, whose old offers can clear it.
+And a copy follows a working leader as it is, and so could vote before it has caught up, if one more of five is down or its disk has no room for a second folder.
+
+**Cause.** All of the evidence is within the folder.
+
+**What was tried, on paper.** Each cure keeps some sound cluster from starting.
+
+| Cure | What it would stop |
+| --- | --- |
+| A note of the latest stamp outside the folder | True folders that return after their members have run on empty ones, as when disks were not mounted. They look just like folders that were left behind. An image of the whole machine has the old note anyway |
+| Copies of most members stay closed until every disk has come | An etcd that was moved to other disks, while one machine is away |
+| One of five waits for all the others | Two moved members, which waited for each other when it was so |
+
+For an image, [no rule can work](../founding-etcd.md#what-no-member-can-know).
