@@ -99,12 +99,12 @@ The independent tests of `c0bd6c09` left leads, by area, and suspicions from the
 | series, lead 2 | A store cannot be cut back after a bad time | Still so: refused (see N615) |
 | pages J77 | A late `submit` revives a deleted job | Shown (J77) |
 | an independent test | At one site, a gallery model's result survives only one machine | Not a bug, by reading: a model that can be made again has two copies, and the count includes it |
-| pages J61 | Models of earlier formats keep their faults | Shown (N677: the hollow and the step on `c3f1440b`'s own data; the face and the perched cell by reading). A false amplification from before format 8 stays, by reading: it took a forged submission (N531), and none was staged |
+| pages J61 | Models of earlier formats keep their faults | Shown (N677: the hollow and the step on `c3f1440b`'s own data; the face and the perched cell by reading). A false amplification from before format 8 stays (J61, shown with an edited record) |
 | reading | Storage, supports, cliffs and shores beyond 256 count as endless water | Shown (N676), but for supports |
 | W28 | Coincident balances, perched water and two bodies have any level | Shown (N678), all three |
 | W12, W31, CD5 | The tolerance and the budget give way by round factors | Not there now: each gives way to its measured bound on rounding, and 1e-4 and 5% only cap that. At 1,500 m under a sea of conductance 1e6 to 1e13, seven certified budgets were open by less than one rounding of the shore's heads. Five stiffer jobs were not certified within 8 s. commands.md now says so |
-| an independent test | A confined pocket that no boundary holds, and whose rain exceeds its well by 2e-9 a day, is certified at any level | Reported, and seen in a like model. That flow is under the rounding, which is the limit that free-levels.md states. No fix was tried |
-| `bench/regional --seeds 73006:73007 --most-cells 50000` | A warm delta is not certified | Seen in 5 of 5 runs of 20 to 25 s, two of them on `95704dc2`. Not traced |
+| an independent test | A confined pocket that no boundary holds, and whose rain exceeds its well by 2e-9 a day, is certified at any level | Shown: N709 |
+| `bench/regional --seeds 73006:73007 --most-cells 50000` | A warm delta is not certified | Shown: N708 |
 | pages J71 | A gradient is a silent 0 on dry ground | Shown (J71: fixed for dry columns, open for ponds) |
 | pages J95 | `verify` trusts a fence's bound | Shown (J95, open) by changing the record |
 | pages J96 | Sound systems are not certified | Shown for `b = 0` in `Solver` (J96). Not there: 8 aquifers wholly at rest, and 4 meshes graded by 1e6, each in four blocks. Rock 1e15 times tighter was not tried |

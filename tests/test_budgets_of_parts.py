@@ -100,3 +100,11 @@ def test_tiers_brings_wide_thin_cells_down_from_their_drains(tmp_path):
 def test_a_high_mound_is_certified_in_any_unit(tmp_path, metre):
     model = plain(recharge=5e-5, **WIDE_AND_THIN)
     assert heads(model, tmp_path, Frame(metre=metre)).max() == pytest.approx(431.28, abs=1e-3)
+
+
+@pytest.mark.xfail(strict=True, reason="N709: it stands anywhere")
+def test_a_pocket_whose_faint_rain_exceeds_its_well_runs_over(tmp_path):
+    store = write(under_a_ledge(1.2e-8, 1e-8), tmp_path / "m.zarr")
+    for guess in -8.0, 2.0, 15.0:
+        found = freewheel.solve(store, blocks=1, x0=[guess] * (2 * SIDE**2), time_limit_s=30).x
+        assert found.reshape(SIDE, SIDE, 2)[10, 10, 0] == pytest.approx(10, abs=1e-3)

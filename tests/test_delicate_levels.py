@@ -69,3 +69,15 @@ def test_water_under_a_perched_confined_cell_stands_at_its_initial_head(tmp_path
     np.savez(tmp_path / "aquifer.npz", cells=cells, faces=faces, wells=[[0.0, rate], [3, -rate]], formulation="perched")
     found = freewheel.solve(tmp_path, x0=guess and np.full(6, guess), time_limit_s=LIMIT).x
     assert found[3] == pytest.approx(level, abs=1e-3)
+
+
+@pytest.mark.parametrize("guess", [None, 4.0, 11.0, 25.0])
+@pytest.mark.parametrize("blocks", [1, 3])
+@pytest.mark.parametrize("upstream", [False, True])
+def test_a_trace_of_rain_fills_each_hollow_on_its_way_out(tmp_path, upstream, blocks, guess):
+    """It falls on the third cell. The first is a hollow that it cannot reach."""
+    model = strip([0, 30, 20, 0, 0, 8, 0, 0, 15, 0, 0, 0], [2] * 12, [np.nan] * 11 + [3])
+    model = model.assign(recharge=("x", [0, 0, 1e-20, *[0] * 7, 1e-4, 0]), upstream_weighting=upstream)
+    options = dict(blocks=blocks, x0=guess and np.full(12, guess), time_limit_s=LIMIT)
+    found = freewheel.solve(write(model, tmp_path / "m.zarr"), **options).x.ravel()
+    assert found[[0, 3, 7]] == pytest.approx([2, 15, 15], abs=1e-3)

@@ -112,3 +112,12 @@ def test_time_steps_on_high_hills_are_certified(tmp_path):
         heads = np.load(tmp_path / "x" / f"{step}.npy")
         assert relative_residual(region, heads, step, before, processes=1) <= 1e-8
         before = heads
+
+
+@pytest.mark.xfail(strict=True, raises=Breach, reason="N708: every method stalls")
+def test_a_delta_that_is_overdrawn_through_tight_clay_is_certified():
+    region = FAMILIES["delta"](1, 73006).of_size(29066, 73006)
+    outcome = attempt(region, "warm", blocks=2, workers=2, time_limit=30)
+    assert outcome.verdict != "wrong"
+    with promised():
+        assert outcome.verdict in ("unaided", "aided")

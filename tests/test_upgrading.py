@@ -10,6 +10,7 @@ from blake3 import blake3
 
 from lab import wait_until
 from lab.build import ROOT
+from open_bugs import Breach, promised
 from operated_cluster import OperatedCluster, contents
 from stored_cluster import OVER_THE_WELL, SCENARIOS, SIZE, STEPS, put_back
 from support import aquifer, relative_residual, save_system
@@ -250,3 +251,19 @@ def test_a_folder_with_no_room_for_a_new_label_is_served_and_gets_one_later(clus
         label.with_suffix(".part").unlink()
     assert cluster.run("submit", "basin", "--wait").json()["certified"]
     wait_until(lambda: all(json.loads(label.read_text())["format"] > 8 for label in labels), "the new labels")
+
+
+@pytest.mark.xfail(strict=True, raises=Breach, reason="J61: it is taken on trust")
+def test_an_amplification_that_format_7_recorded_is_proved_again(cluster):
+    def amplification():
+        cluster.up().json()
+        return cluster.run("submit", model["name"], "--max-error", 1e-3, "--wait").json()["amplification"]["factor"]
+
+    model = put_back(cluster, FORMAT_7)["models"][0]
+    true, key = amplification(), f"catalog/model/{model['id']:020}"
+    false = json.loads(cluster.records()[key])["amplification"] | {"factor": true / 1e3}
+    put_back(cluster, FORMAT_7)
+    cluster.put(key, json.dumps(json.loads(cluster.records()[key]) | {"amplification": false}))
+    found = amplification()
+    with promised():
+        assert found > true / 10

@@ -20,9 +20,10 @@ pub(crate) const REVISION: Channel = Channel::Start(6);
 pub(crate) const ECHO: Channel = Channel::Start(7);
 /// In [a survey of levels](crate::levels): the heads on a neighbour's patch; the three messages of each flood; and the anchors there.
 pub(crate) const SURVEYED: Channel = Channel::Start(9);
-pub(crate) const FLOODS: [[Channel; 3]; 2] = [
+pub(crate) const FLOODS: [[Channel; 3]; 3] = [
     [Channel::Start(10), Channel::Start(11), Channel::Start(12)],
     [Channel::Start(16), Channel::Start(17), Channel::Start(18)],
+    [Channel::Start(19), Channel::Start(20), Channel::Start(21)],
 ];
 pub(crate) const ANCHORS: Channel = Channel::Start(13);
 
@@ -32,4 +33,4 @@ pub(crate) const RHS: Channel = Channel::Start(14);
 pub(crate) const SPREAD: Channel = Channel::Start(15);
 
 /// This number and all above it belong to [`rounds`](crate::rounds).
-pub(crate) const FIRST_OF_ROUNDS: u8 = 19;
+pub(crate) const FIRST_OF_ROUNDS: u8 = 22;

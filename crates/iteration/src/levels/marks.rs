@@ -1,7 +1,7 @@
 //! The marks that tell what holds the water in each cell, given heads that solve the equations.
 //!
 //! Each is the least value that can travel to the cell from any other, which a [flood](super::flood) finds. Where water comes to rest
-//! depends on which cells are reached, so that takes a second flood.
+//! depends on which cells are reached, and that on where water must overflow, so there are three floods.
 
 use std::{cmp::Reverse, collections::BinaryHeap};
 
@@ -28,6 +28,8 @@ const REACHED: f64 = f64::NEG_INFINITY;
 
 #[derive(Clone, Copy)]
 enum Mark {
+    /// The level from which the cell's water has a way out. Any that is fed rises to it, by however faint a trace.
+    Brink,
     /// [`REACHED`] if water from some source reaches the cell. Where it only fills a pond through an [inlet](bottoms_at), minus that level.
     Reached,
     /// Where the cell's water would come to rest from its initial head, with no sources.
@@ -41,7 +43,8 @@ enum Mark {
 }
 
 /// Those of each flood.
-const STAGES: [&[Mark]; 2] = [&[Mark::Reached, Mark::Hold], &[Mark::Rest, Mark::Body, Mark::LastAnchor]];
+const STAGES: [&[Mark]; 3] =
+    [&[Mark::Brink, Mark::Hold], &[Mark::Reached], &[Mark::Rest, Mark::Body, Mark::LastAnchor]];
 
 pub(super) struct Marks {
     survey: Survey,
@@ -49,11 +52,11 @@ pub(super) struct Marks {
     /// The surveyed head of every point.
     heads: Vec<f64>,
     /// For the own points, and for those beside them what this block offers.
-    marks: Vec<[f64; 5]>,
+    marks: Vec<[f64; 6]>,
     /// The own points that could have an anchor, each with its number, and the water that one has given it.
     anchorages: Vec<(u32, f64, f64)>,
     /// For each mark, the own points that have yet to pass it on, the least first (Barnes, Lehman and Mulla 2014).
-    queues: [BinaryHeap<Reverse<(i64, u32)>>; 5],
+    queues: [BinaryHeap<Reverse<(i64, u32)>>; 6],
 }
 
 /// What the marks come to, for a block's own rows.
@@ -61,7 +64,7 @@ pub(super) struct Marks {
 pub(super) struct Settings {
     /// The head of each cell that no water reaches.
     pub still: Vec<(u32, f64)>,
-    /// The least head of each nearly dry cell that some does. A mere trace would leave it anywhere under its bottom.
+    /// The least head of each cell that some does, unless it is well above that. A mere trace would leave it anywhere lower.
     pub floors: Vec<(u32, f64)>,
     /// For each row, the stage of its anchor. With none, that is infinite if the cell is still, and otherwise NaN.
     pub stages: Vec<f64>,
@@ -81,7 +84,7 @@ impl Settings {
 
 impl Marks {
     pub fn new(patch: &Patch, survey: Survey, rhs: Slab<f64>, heads: Vec<f64>) -> Self {
-        let marks = vec![[UNMARKED; 5]; patch.within[1] as usize];
+        let marks = vec![[UNMARKED; 6]; patch.within[1] as usize];
         let (mut this, mut rows) =
             (Self { survey, rhs, heads, marks, anchorages: Vec::new(), queues: Default::default() }, patch.equations());
         let mut x = Vec::new();
@@ -102,7 +105,10 @@ impl Marks {
                     if is_moving { this.carried(point, equation, &mut x) } else { 0.0 },
                 ));
             }
-            for (mark, value) in [(Mark::Reached, reached), (Mark::Rest, rest), (Mark::Hold, hold)] {
+            let brink = this.own_brink(point, equation);
+            for (mark, value) in
+                [(Mark::Brink, brink), (Mark::Reached, reached), (Mark::Rest, rest), (Mark::Hold, hold)]
+            {
                 this.lower(patch, mark, point as u32, value);
             }
         }
@@ -126,7 +132,7 @@ impl Marks {
     /// Carries every mark as far as it goes within the block.
     pub fn spread(&mut self, patch: &Patch, stage: usize) {
         let (mut rows, mut sills, mut x) = (patch.equations(), Vec::new(), Vec::new());
-        if stage > 0 {
+        if stage == STAGES.len() - 1 {
             self.number_bodies(patch);
         }
         // A cell that moving water may come to must not be taken for still.
@@ -140,18 +146,24 @@ impl Marks {
                 if key != order(value) {
                     continue;
                 }
-                let equation = rows.at(point as usize);
+                let (equation, brink) = (rows.at(point as usize), self.brink(point as usize));
+                let head = if matches!(mark, Mark::Reached) { head.max(brink) } else { head };
                 equation.sills(&mut sills);
                 for (entry, (&other, &sill)) in equation.columns.iter().zip(&sills).enumerate() {
                     let (known, beyond) = (self.marks[other as usize][mark as usize], self.heads[other as usize]);
                     let offered = match mark {
                         _ if known <= value => continue,
+                        Mark::Brink => {
+                            value.max(bottoms_at(entry, equation).map_or(sill, |[_, other]| other.min(sill)))
+                        }
                         Mark::Rest => match bottoms_at(entry, equation) {
                             Some([_, other]) => value.max(other.max(self.kept_at(point as usize)).min(sill)),
                             None => value.max(sill),
                         },
                         Mark::Reached if value != REACHED && -value > sill => value,
                         Mark::Reached if value != REACHED => continue,
+                        // The film may be too thin for any head to show.
+                        Mark::Reached if brink >= sill => value,
                         Mark::Reached if head > sill + freeboard || head > sill && sill == bottom(equation) => value,
                         Mark::Reached if bottoms_at(entry, equation).is_some_and(|[own, _]| head > own + freeboard) => {
                             self.behind_an_inlet(head.min(sill), self.flow_to(entry, equation, &mut x))
@@ -181,10 +193,26 @@ impl Marks {
         }
     }
 
+    /// Only the round that may end the job fills hollows. The others cannot tell which are fed.
+    fn own_brink(&self, point: usize, equation: Equation) -> f64 {
+        if self.survey.round != Round::Keep {
+            return UNMARKED;
+        }
+        terms(equation).fold(Ties::of(equation, self.rhs[point]).outlet, |outlet, term| match term {
+            Term::Upstream { beyond: Beyond::Fixed(head), .. } => outlet.min(head.max(bottom(equation))),
+            _ => outlet,
+        })
+    }
+
+    /// The least head that a cell has if it is reached.
+    fn brink(&self, point: usize) -> f64 {
+        Some(self.marks[point][Mark::Brink as usize]).filter(|&it| it != UNMARKED).unwrap_or(f64::NEG_INFINITY)
+    }
+
     /// The level at which some source keeps a cell. Nothing drains into it from under that, not even by an inlet that lets none back.
     fn kept_at(&self, point: usize) -> f64 {
         match self.marks[point][Mark::Reached as usize] {
-            REACHED => self.heads[point] - FREEBOARD * self.survey.metre,
+            REACHED => self.heads[point].max(self.brink(point)) - FREEBOARD * self.survey.metre,
             filled => -filled,
         }
     }
@@ -193,8 +221,8 @@ impl Marks {
     pub fn settings(&self, patch: &Patch) -> Settings {
         let mut settings = Settings { stages: vec![f64::NAN; patch.own_rows()], ..Settings::default() };
         let (mut rows, mut x) = (patch.equations(), Vec::new());
-        for (point, &[reached, rest, ..]) in self.marks[..patch.own_rows()].iter().enumerate() {
-            let head = self.heads[point];
+        for (point, &[_, reached, rest, ..]) in self.marks[..patch.own_rows()].iter().enumerate() {
+            let (head, floor) = (self.heads[point], rest.max(self.brink(point)));
             if reached != REACHED && rest.is_finite() {
                 let rest = rest.max(-reached);
                 settings.still.push((point as u32, rest));
@@ -206,8 +234,8 @@ impl Marks {
             } else if let Some((stage, astray_by)) = self.anchor(patch, point, rows.at(point), &mut x) {
                 (settings.stages[point], settings.astray_by) = (stage, settings.astray_by.max(astray_by));
                 settings.note_free_water(patch, point);
-            } else if rest.is_finite() && head < rest + SUBMERGED * self.survey.metre {
-                settings.floors.push((point as u32, rest));
+            } else if floor.is_finite() && head < floor + SUBMERGED * self.survey.metre {
+                settings.floors.push((point as u32, floor));
             }
         }
         settings
@@ -215,7 +243,7 @@ impl Marks {
 
     /// The stage of a cell's anchor if it is to have one, and how far that is from its initial head.
     fn anchor(&self, patch: &Patch, point: usize, equation: Equation, x: &mut Vec<f64>) -> Option<(f64, f64)> {
-        let [_, _, hold, body, last_anchor] = self.marks[point];
+        let [_, _, _, hold, body, last_anchor] = self.marks[point];
         let (stride, carried) = match self.survey.round {
             Round::Move(stride) if self.may_be_anchored(point, equation, x) && !self.is_held(point, equation) => {
                 (stride, self.carried(point, equation, x))

@@ -18,7 +18,7 @@ pub(super) struct Surveying {
     survey: Survey,
     /// It also keeps what has come for the method meanwhile.
     heads: Spread,
-    floods: [Flood; 2],
+    floods: [Flood; FLOODS.len()],
     /// Which of those is under way.
     stage: usize,
     marks: Option<Marks>,
