@@ -19,7 +19,7 @@ from small_aquifers import (
     with_a_brook,
     with_a_crag,
 )
-from test_invariance import heads
+from test_invariance import LIMIT, heads
 from test_zarr import write
 
 pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")
@@ -108,3 +108,22 @@ def test_a_pocket_whose_faint_rain_exceeds_its_well_runs_over(tmp_path):
     for guess in -8.0, 2.0, 15.0:
         found = freewheel.solve(store, blocks=1, x0=[guess] * (2 * SIDE**2), time_limit_s=30).x
         assert found.reshape(SIDE, SIDE, 2)[10, 10, 0] == pytest.approx(10, abs=1e-3)
+
+
+@pytest.mark.parametrize("holder, level", [("a fixed head", -2.4), ("a dry cell's general head", -2.0)])
+@pytest.mark.parametrize("blocks", [1, 4])
+def test_a_pond_closes_its_budget_whatever_holds_it(tmp_path, blocks, holder, level):
+    model = plain(width=1000.0, convertible=True, k=50.0, **STIFF)
+    ridge, column = where(model, 200.0, columns=12, otherwise=0), where(model, 1, 20, 20, otherwise=0) > 0
+    rain, cell = where(model, 1e-3, columns=slice(12), otherwise=0), column & (model.layer == 1)
+    model = model.assign(top=model.top + ridge, bottom=model.bottom + ridge, recharge=rain)
+    if holder == "a fixed head":
+        model = model.assign(fixed_head=where(model, 0.0, 20, 20, slice(None)), k=model.k.where(~column, 0.001 / 480))
+    else:
+        model = weakly_held(model).assign(bottom=model.bottom.where(~cell, 8.0))
+        model["general_head_conductance"] = model.general_head_conductance.where(~cell, 0.001)
+    store = write(Frame(1500.0).of(wells(model, (5, 18, 2, -0.002))), tmp_path / "m.zarr")
+    guess = freewheel.solve(store, time_limit_s=LIMIT).x.reshape(SIDE, SIDE, 2).copy()
+    guess[:, 13:] += 6
+    found = freewheel.solve(store, blocks=blocks, x0=guess.ravel(), time_limit_s=LIMIT).x
+    assert found.reshape(SIDE, SIDE, 2)[5, 18, 1] == pytest.approx(1500 + level, abs=5e-3)

@@ -232,3 +232,11 @@ def test_only_borders_cross_between_sites_and_a_death_or_a_deletion_spoils_no_gr
     expected = sensitivity.gradient(model, **of)
     for name in "calm.zarr", "upset.zarr":
         assert_same(xr.open_zarr(tmp_path / name, chunks=None), expected)
+
+
+def test_a_table_for_pest_keeps_the_recharge_of_dry_columns():
+    model = strip(convertible=True, initial_head=10.0)
+    model = model.assign(bottom=25.0 * (model.x > 900), recharge=1e-5 * (model.x < 800), active=model.x < 1100)
+    rows = sensitivity.jacobian(model, heads=[dict(x=550, y=50, layer=1)])
+    table = sensitivity.for_pest(rows, model, {"recharge": None})
+    assert table.shape == (1, 11) and table.iloc[0, -1] == 0 and table.iloc[0, 5] > 0

@@ -118,7 +118,16 @@ impl Budget {
             _ => [f64::INFINITY; 2],
         };
         self.add_grip(grip, reach);
-        self.is_held |= grip > 0.0 && matches!(term, Term::Boundary { .. }) && !own.is_sealed(head);
+        let holds = match term {
+            // That of a dry cell goes on acting through its bottom.
+            Term::Boundary { floor, .. } => floor < own.bottom || !own.is_sealed(head),
+            Term::Face { extent, .. } | Term::Upstream { extent, .. } => {
+                !own.is_sealed(head) && !extent.is_sealed(head)
+            }
+            Term::Fall { fall, .. } => head > fall.lip,
+            _ => false,
+        };
+        self.is_held |= grip > 0.0 && holds;
         self.merge(Self { most_taken, most_given, most_leaked, at_stake, ..Self::default() });
     }
 
