@@ -41,6 +41,17 @@ At `e97dacf5`, on seed 27010990, only the newer build's store was sealed. A job 
 | Load | 3.28, 3.37, 3.44 | 3.33, 3.22, 3.05 |
 | Next night | 3.27, 3.36, 3.52 | 3.49, 3.64, 3.95 |
 
+At `16762a75`, on the same seed and in the same way, the job's median is 15% above the older build's, and the job was slower in all three pairs. Its workers' processor time is 4% higher. We did not look for the cause.
+The medians of the load and the next night lie within the older build's range. The figures are the median of three runs, and the range.
+
+| | `c0bd6c09` | `16762a75` |
+| --- | --- | --- |
+| Job | 3.38 (3.33 to 3.83) | 3.87 (3.53 to 4.16) |
+| Load | 3.43 (3.15 to 3.47) | 3.39 (3.22 to 3.55) |
+| Next night | 3.70 (3.53 to 4.24) | 3.61 (3.50 to 3.86) |
+
+`bench/nightly --workers 1000 --blocks 8000 --kill worker --no-resolve --seed 27010990` ran once, on `16762a75` alone. The basin loaded in 7.1 s and was certified in 22.6 s, and the answer was checked.
+
 ## What the fixes cost the main job
 
 `bench/nightly --seed 27010501`, the basin of 24 million unknowns in the lab, on a quiet machine of 32 cores. The two builds ran in turns, three times each, and every answer was checked.
