@@ -63,6 +63,17 @@ def test_a_night_in_another_zone_is_refused_but_not_one_in_other_words(connected
             solve(spelt)
 
 
+def test_a_night_is_held_against_the_zone_that_was_loaded_whatever_its_store_now_says(connected, tmp_path):
+    def zone(dataset, code, name):
+        return write(dataset.assign_attrs(crs=f"EPSG:{code}"), tmp_path / name)
+
+    connected._run("load", zone(valley(), 32632, "model.zarr"), name=tmp_path.name)
+    zone(valley(), 32633, "model.zarr")
+    assert layered.night(tmp_path.name, zone(valley()[STRESSES], 32632, "night.zarr"), connected).certificate
+    with pytest.raises(BadInput, match="another map projection"):
+        layered.night(tmp_path.name, zone(valley()[STRESSES], 32633, "night.zarr"), connected)
+
+
 def test_so_are_heads_to_start_from(connected, tmp_path):
     model = through([1.0, 2.0], valley()).assign_attrs(crs="EPSG:32632")
     heads = (20 + 0 * model.y * model.x * model.layer).to_dataset(name="head").assign_attrs(crs="EPSG:32633")

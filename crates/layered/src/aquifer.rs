@@ -156,7 +156,7 @@ impl Aquifer {
     pub(crate) fn open_stresses(path: &str, layout: &Layout, origin: &Origin, units: &StatedUnits) -> Result<Self> {
         let mut store = Store::open(path, None)?;
         store.check_lengths(|_| true)?;
-        map_origin::check(&store, || Self::store_of(origin).ok())?;
+        map_origin::check(&store, &units.map_origins)?;
         store.squeeze();
         check_variables(&store, true)?;
         if let Some(variable) =

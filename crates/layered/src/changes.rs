@@ -224,7 +224,7 @@ impl Aquifer {
         let variable = store.get(name).ok_or_else(|| invalid!("{path} needs a variable {name}"))?;
         variable.check_axes(axes_of(changed))?;
         store.check_lengths(|_| true)?;
-        crate::map_origin::check(&store, || Some(&self.store))?;
+        crate::map_origin::check(&store, &crate::map_origin::all(&self.store))?;
         if adjustment.operation == Operation::Scale {
             units::check_is_a_factor(variable)?;
         }

@@ -2,9 +2,7 @@
 //!
 //! One projection has many spellings, and many datums lie within a metre of each other. So only origins are compared.
 
-use std::borrow::Borrow;
-
-use freewheel_model::Result;
+use freewheel_model::{MapOrigin, Result};
 use serde_json::{Map, Value};
 
 use crate::{invalid, projection::Projection, store::Store};
@@ -26,75 +24,65 @@ const SOUTH: f64 = 1e7;
 /// In degrees. A meridian may have been rounded.
 const TOLERANCE: f64 = 0.1;
 
-struct MapOrigin {
-    meridian: f64,
-    is_southern: Option<bool>,
-}
-
-/// `model` is called only if the store states a projection.
-pub(crate) fn check<S: Borrow<Store>>(store: &Store, model: impl FnOnce() -> Option<S>) -> Result<()> {
-    let given = MapOrigin::all(store);
-    let Some(model) = given.first().and_then(|_| model()) else { return Ok(()) };
-    let own = MapOrigin::all(model.borrow());
-    if own.is_empty() || own.iter().any(|own| given.iter().any(|it| it.agrees_with(own))) {
+/// `own` are the model's.
+pub(crate) fn check(store: &Store, own: &[MapOrigin]) -> Result<()> {
+    let given = all(store);
+    if given.is_empty() || own.is_empty() || own.iter().any(|own| given.iter().any(|it| agree(it, own))) {
         return Ok(());
     }
     Err(invalid!(
         "{} is on another map projection than the model: it is centred on {}, and the model on {}. Reproject it",
         store.folder.location.name,
-        given[0].in_words(),
-        own[0].in_words()
+        in_words(&given[0]),
+        in_words(&own[0])
     ))
 }
 
-impl MapOrigin {
-    fn new(meridian: f64, northing: Option<f64>) -> Self {
-        Self { meridian, is_southern: northing.filter(|it| [0.0, SOUTH].contains(it)).map(|it| it == SOUTH) }
-    }
+fn origin(meridian: f64, northing: Option<f64>) -> MapOrigin {
+    MapOrigin { meridian, is_southern: northing.filter(|it| [0.0, SOUTH].contains(it)).map(|it| it == SOUTH) }
+}
 
-    /// Loose attributes outlive a reprojection, so they count only where no variable holds the projection.
-    fn all(store: &Store) -> Vec<Self> {
-        let stated = |attributes| {
-            Projection::among(attributes).filter_map(|it| Self::of_text(&it.definition)).chain(Self::of_cf(attributes))
-        };
-        let all = store.projection().map_or_else(|| store.all_attributes().collect(), |own| vec![own]);
-        all.into_iter().flat_map(stated).collect()
-    }
+/// Loose attributes outlive a reprojection, so they count only where no variable holds the projection.
+pub(crate) fn all(store: &Store) -> Vec<MapOrigin> {
+    let stated =
+        |attributes| Projection::among(attributes).filter_map(|it| of_text(&it.definition)).chain(of_cf(attributes));
+    let all = store.projection().map_or_else(|| store.all_attributes().collect(), |own| vec![own]);
+    all.into_iter().flat_map(stated).collect()
+}
 
-    fn of_cf(attributes: &Map<String, Value>) -> Option<Self> {
-        let number = |names: &[&str]| names.iter().find_map(|name| attributes.get(*name)?.as_f64());
-        let is_from_greenwich = number(&["longitude_of_prime_meridian"]).is_none_or(|it| it == 0.0);
-        Some(Self::new(number(&MERIDIANS).filter(|_| is_from_greenwich)?, number(&NORTHINGS)))
-    }
+fn of_cf(attributes: &Map<String, Value>) -> Option<MapOrigin> {
+    let number = |names: &[&str]| names.iter().find_map(|name| attributes.get(*name)?.as_f64());
+    let is_from_greenwich = number(&["longitude_of_prime_meridian"]).is_none_or(|it| it == 0.0);
+    Some(origin(number(&MERIDIANS).filter(|_| is_from_greenwich)?, number(&NORTHINGS)))
+}
 
-    fn of_text(text: &str) -> Option<Self> {
-        if !text.contains('[') {
-            return Self::of_proj(text);
-        }
-        let text = text.replace(' ', "_");
-        let number = |name: &&str| {
-            let (_, rest) = text.split_once(&format!("\"{name}\","))?;
-            rest.split([',', ']']).next()?.trim_matches('_').parse().ok()
-        };
-        let is_plain = text.contains("primem[\"greenwich") && !text.contains("unit[\"grad");
-        Some(Self::new(MERIDIANS.iter().find_map(number).filter(|_| is_plain)?, NORTHINGS.iter().find_map(number)))
+fn of_text(text: &str) -> Option<MapOrigin> {
+    if !text.contains('[') {
+        return of_proj(text);
     }
+    let text = text.replace(' ', "_");
+    let number = |name: &&str| {
+        let (_, rest) = text.split_once(&format!("\"{name}\","))?;
+        rest.split([',', ']']).next()?.trim_matches('_').parse().ok()
+    };
+    let is_plain = text.contains("primem[\"greenwich") && !text.contains("unit[\"grad");
+    Some(origin(MERIDIANS.iter().find_map(number).filter(|_| is_plain)?, NORTHINGS.iter().find_map(number)))
+}
 
-    fn of_proj(text: &str) -> Option<Self> {
-        let setting = |key| text.split_whitespace().find_map(|word| word.trim_start_matches('+').strip_prefix(key));
-        let number = |key| setting(key)?.parse::<f64>().ok();
-        match setting("proj=").filter(|_| setting("pm=").is_none())? {
-            "utm" => Some(Self::new(6.0 * number("zone=")? - 183.0, Some(setting("south").map_or(0.0, |_| SOUTH)))),
-            _ => Some(Self::new(number("lon_0=")?, number("y_0="))),
-        }
+fn of_proj(text: &str) -> Option<MapOrigin> {
+    let setting = |key| text.split_whitespace().find_map(|word| word.trim_start_matches('+').strip_prefix(key));
+    let number = |key| setting(key)?.parse::<f64>().ok();
+    match setting("proj=").filter(|_| setting("pm=").is_none())? {
+        "utm" => Some(origin(6.0 * number("zone=")? - 183.0, Some(setting("south").map_or(0.0, |_| SOUTH)))),
+        _ => Some(origin(number("lon_0=")?, number("y_0="))),
     }
+}
 
-    fn agrees_with(&self, other: &Self) -> bool {
-        (self.meridian - other.meridian + TOLERANCE).rem_euclid(360.0) <= 2.0 * TOLERANCE
-            && self.is_southern.zip(other.is_southern).is_none_or(|(own, theirs)| own == theirs)
-    }
+fn agree(origin: &MapOrigin, other: &MapOrigin) -> bool {
+    (origin.meridian - other.meridian + TOLERANCE).rem_euclid(360.0) <= 2.0 * TOLERANCE
+        && origin.is_southern.zip(other.is_southern).is_none_or(|(own, theirs)| own == theirs)
+}
 
-    fn in_words(&self) -> String {
-        format!("longitude {}{}", self.meridian, if self.is_southern == Some(true) { " in the south" } else { "" })
-    }
+fn in_words(origin: &MapOrigin) -> String {
+    format!("longitude {}{}", origin.meridian, if origin.is_southern == Some(true) { " in the south" } else { "" })
 }

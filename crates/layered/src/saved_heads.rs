@@ -32,7 +32,7 @@ impl SavedHeads {
             }
         }
         store.check_lengths(|dimension| dimension != "time")?;
-        crate::map_origin::check(&store, || Some(&aquifer.store))?;
+        crate::map_origin::check(&store, &crate::map_origin::all(&aquifer.store))?;
         units::check_length(head, &aquifer.store)?;
         let certified =
             store.attributes.get("certified").map(|it| it.as_array().and_then(|all| all.last()).unwrap_or(it));

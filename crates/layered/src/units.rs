@@ -61,6 +61,7 @@ pub(crate) fn stated(store: &Store, of_model: &StatedUnits) -> Result<StatedUnit
             "length",
         )?,
         time: agreed(of_model.time.as_ref(), read().filter_map(time_of).chain(time), "time")?,
+        map_origins: crate::map_origin::all(store),
         are_unrecorded: false,
     };
     match stated.time.as_ref().or(stated.length.as_ref()).filter(|_| of_model.are_unrecorded) {

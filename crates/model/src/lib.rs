@@ -69,4 +69,4 @@ pub use remedy::{ClosedPart, DrainedPart, Drift, InitialHeads, Remedy};
 pub use storage::is_present;
 pub use stored_rhs::{Pump, StoredRhs};
 pub use system::System;
-pub use units::{StatedUnit, StatedUnits};
+pub use units::{MapOrigin, StatedUnit, StatedUnits};
