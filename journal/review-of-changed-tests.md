@@ -208,3 +208,14 @@ Another independent check read the changes below, from `c0bd6c09` to `95704dc2`,
 | The judge, and `without_their_disks` | As strict | It counts as lost wherever `for_good` did |
 | `test_rebalancing`, `test_retention`, `test_regional_models`, the late crowd | Stricter | Expected failures must pass or are strict, and what is left of J91 and N654 has its own |
 | `test_tiers_brings_wide_thin_cells_down_from_their_drains` | Stricter about the answer | It must pass. It has 300 s for 5, so it does not show that this is quick |
+
+## Changed after that check
+
+Nobody else has read these.
+
+| Test | Change |
+| --- | --- |
+| `test_counting_copies`, late machines | The late machines happened to have every replica, so nobody could name them. The disks now say which of the two refusals is due |
+| `test_delicate_levels`, spilling hollows | **Weaker.** Three blocks are expected to fail now and then (N729) |
+| `test_restoring` | etcd is lost at once again, without the pause of a second |
+| `test_estimates` | Its case of a changed `k` must now pass |

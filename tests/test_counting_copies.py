@@ -260,7 +260,11 @@ def test_a_restore_does_not_write_off_the_late_machines_that_have_a_result(tmp_p
         site.lose_etcd()
         late = sorted({path.parents[2].name for path in tmp_path.glob(f"data/*/0/blobs/{job['snapshot']}-0-*")})
         assert len(late) >= 2
-        assert f"no disk came from {', '.join(late)}" in site.refusal([it for it in machines if it not in late])
+        early = [it for it in machines if it not in late]
+        # The late ones may have every replica too, and with those the roster.
+        has_roster = any((tmp_path / "data" / it / "0/catalog").exists() for it in early)
+        reason = f"no disk came from {', '.join(late)}" if has_roster else "no worker with a replica of the catalog"
+        assert reason in site.refusal(early)
         assert site.restore(machines).json()["complete"]
         assert site.run("verify", job["id"]).json()["verified"]
         assert not site.run("status", job["id"], "--live").json().get("loss", {}).get("for_good")

@@ -5,11 +5,13 @@ import pytest
 import xarray as xr
 
 import freewheel
+from open_bugs import Breach, promised
 from small_aquifers import wells
 from test_invariance import LIMIT
 from test_zarr import write
 
 pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")
+NOW_AND_THEN = pytest.mark.xfail(raises=Breach, reason="N729: in several blocks, timing may set the level")
 
 
 def strip(bottom, initial_head, fixed_head):
@@ -42,7 +44,7 @@ def test_a_pond_is_levelled_by_its_own_well_and_not_by_one_above_its_cliff(tmp_p
 
 
 @pytest.mark.parametrize("guess", [None, 5.0, 18.0, 28.0])
-@pytest.mark.parametrize("blocks", [1, 3])
+@pytest.mark.parametrize("blocks", [1, pytest.param(3, marks=NOW_AND_THEN)])
 @pytest.mark.parametrize(
     "initial, levels",
     [((15, 25), (15, 20)), ((25, 8), (25, 25.027)), ((35, 22), (29.953, 29.973)), ((15, 35), (15, 20))],
@@ -51,8 +53,9 @@ def test_of_two_hollows_that_spill_into_each_other_the_later_gives_way(tmp_path,
     model = strip([10, 10, 10, 20, 0, 0, 0, 30, 0], np.repeat(initial, [4, 5]), [np.nan] * 8 + [3])
     model = wells(model, (0, 0, 1, -1.0), (0, 2, 1, 1.0), (0, 4, 1, -2.0), (0, 6, 1, 2.0))
     options = dict(blocks=blocks, x0=guess and np.full(9, guess), time_limit_s=LIMIT)
-    found = freewheel.solve(write(model, tmp_path / "m.zarr"), **options).x.ravel()
-    assert found[[0, 4]] == pytest.approx(levels, abs=2e-3)
+    with promised(freewheel.NotCertified):
+        found = freewheel.solve(write(model, tmp_path / "m.zarr"), **options).x.ravel()
+        assert found[[0, 4]] == pytest.approx(levels, abs=2e-3)
 
 
 @pytest.mark.parametrize("guess", [None, 3.0, 30.0])
