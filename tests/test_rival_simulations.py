@@ -1,10 +1,13 @@
 """A run with other data or options costs a simulation neither its discarded steps nor its way on."""
 
 import json
+import subprocess
 
 import numpy as np
 import pytest
 
+from lab.build import program
+from open_bugs import Breach, promised
 from operated_cluster import contents
 from support import BAD_INPUT
 from test_growing_stores import WHOLE, assert_has, simulate, with_rain  # noqa: F401
@@ -59,3 +62,89 @@ def test_one_that_has_discarded_steps_gives_way_only_when_given_up(cluster, name
     assert_has(tmp_path / "heads.zarr", range(5))
     cluster.run("delete", "--job", last).json()
     assert cluster.run(*look).json()["certified"]
+
+
+@pytest.fixture
+def to_folder(cluster, name, tmp_path):
+    def run(model, steps, *options, called="days"):
+        store = write(model.isel(time=slice(steps)), tmp_path / f"{called}.zarr")
+        return cluster.run("simulate", store, "--name", f"{name}-{called}", "--out", tmp_path / "heads", *options)
+
+    return run
+
+
+def test_a_file_that_was_replaced_since_the_command_began_is_guarded(cluster, name, to_folder, tmp_path):
+    to_folder(WHOLE, 30).json()
+    out = tmp_path / "heads"
+    command = [program("freewheel"), "--json", "simulate", tmp_path / "days.zarr", "--here", "--out", out]
+    # It gets no further than a few steps until its output is read.
+    with subprocess.Popen(command, stdout=subprocess.PIPE, bufsize=0, pipesize=4096) as slow:
+        assert slow.stdout.read(1)
+        to_folder(with_rain(0, 1.0), 30, "--keep", 28, "--discard", called="wet").json()
+        only_copy = (out / "28.npy").read_bytes()
+        slow.communicate()
+    assert slow.returncode == BAD_INPUT and (out / "28.npy").read_bytes() == only_copy
+
+
+def test_a_sent_simulation_remembers_the_files_of_appended_days(to_folder):
+    to_folder(WHOLE, 3, "--send", "--discard").json()
+    assert [len(ids(to_folder(WHOLE, steps, "--send", "--discard"))) for steps in (4, 5, 6, 7)] == [2] * 4
+
+
+def test_a_spin_up_is_not_told_to_delete_its_start(cluster, name, simulate, tmp_path):
+    last = simulate(WHOLE, 3).json()["id"]
+    again = ["simulate", tmp_path / "days.zarr", "--from-job", last, "--name"]
+    assert f"Choose another name, and keep job {last}" in refusal(cluster.run(*again, name).json(BAD_INPUT))
+    assert cluster.run(*again, f"{name}-next").json()["certified"]
+
+
+def test_a_simulation_is_not_refused_its_own_files(cluster, to_folder, tmp_path):
+    start = tmp_path / "start.zarr"
+    cluster.run("delete", "--job", to_folder(WHOLE, 3, "--discard").json()["id"]).json()
+    cluster.run("simulate", tmp_path / "days.zarr", "--here", "--out", start).json()
+    for file in (tmp_path / "heads").glob("*.npy"):
+        file.unlink()
+    to_folder(WHOLE, 3, "--from-heads", start).json()
+    assert to_folder(WHOLE, 4, "--from-heads", start).json()["certified"]
+
+
+@pytest.fixture
+def paced_in_format_9(to_folder, tmp_path):
+    """Leaves each step's last receipt, which has the pace, with only the fields of format 9."""
+    to_folder(WHOLE, 3, "--discard", "--priority", "high").json()
+    file = tmp_path / "heads" / ".freewheel-receipts"
+    receipts = [json.loads(line) for line in file.read_text().split()]
+    old = {it["job"]: {key: it[key] for key in ("job", "content", "file")} for it in receipts}
+    assert all(it["content"] != receipts[0]["content"] for it in old.values())
+    file.write_text("\n".join(map(json.dumps, old.values())))
+    to_folder(WHOLE, 5, "--discard", "--priority", "high").json()
+
+
+def test_old_receipts_with_a_pace_guard_their_files(paced_in_format_9, to_folder):
+    assert "is from another simulation" in refusal(to_folder(with_rain(0, 1.0), 2, called="wet").json(BAD_INPUT))
+
+
+@pytest.mark.xfail(raises=Breach, strict=True, reason="N719: what format 9 wrote is known only at its own pace")
+def test_old_receipts_with_a_pace_count_at_another(paced_in_format_9, to_folder):
+    run = to_folder(WHOLE, 6, "--discard", "--priority", "low")
+    with promised():
+        assert run.status == 0
+
+
+@pytest.mark.xfail(raises=Breach, strict=True, reason="N723: --here writes no receipts")
+def test_the_discarded_steps_of_a_run_here_are_guarded(to_folder, tmp_path):
+    to_folder(WHOLE, 3, "--here", "--discard").json()
+    before = contents(tmp_path / "heads")
+    to_folder(with_rain(0, 1.0), 2, called="wet")
+    with promised():
+        assert contents(tmp_path / "heads") == before
+
+
+@pytest.mark.xfail(raises=Breach, strict=True, reason="N724: a simulation is known only by its first days")
+def test_other_later_days_do_not_replace_discarded_steps(to_folder, tmp_path):
+    to_folder(WHOLE, 3, "--discard").json(), to_folder(WHOLE, 6, "--discard").json()
+    before = np.load(tmp_path / "heads" / "4.npy")
+    for steps in (3, 6):
+        to_folder(with_rain(3, 1.0), steps, "--discard", called="wet")
+    with promised():
+        assert np.array_equal(np.load(tmp_path / "heads" / "4.npy"), before)

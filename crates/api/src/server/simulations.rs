@@ -91,6 +91,7 @@ async fn start(
         Inputs::of(old).and_then(|it| it.first_dropped).or(last.filter(|&it| its.asks_for(it) && !plan.asks_for(it)))
     });
     let inputs = inputs.map(|inputs| inputs.with_first_dropped(first_dropped));
+    let starts_from = plan.each.from_job;
     let (same, plan) = (same.map(|(old, _)| old), SeriesPlan::Simulation(plan));
     if old.is_some_and(|old| !has_same_pace && old.state == SeriesState::Running && !old.spec.needs_its_client()) {
         return Err(Error::conflict(format!(
@@ -103,9 +104,13 @@ async fn start(
         Box::pin(client.rehearse_past(&plan.member(0, from_job), &layout)).await?;
     }
     if let Some(job) = only_way_on.filter(|_| same.is_none()) {
+        let advice = match starts_from == Some(job) {
+            true => format!("and keep job {job}, from which this starts"),
+            false => format!("or give it up by deleting its last job, {job}"),
+        };
         return Err(Error::conflict(format!(
             "{} has been simulated with other options, and steps of that have been discarded, so what it wrote could never \
-             grow again. Choose another name, or give it up by deleting its last job, {job}",
+             grow again. Choose another name, {advice}",
             model.name
         )));
     }

@@ -1,6 +1,6 @@
 //! Solving a layered groundwater model in Zarr, and following those that a cluster is solving.
 
-use std::{cell::RefCell, mem::ManuallyDrop, path::PathBuf};
+use std::{cell::RefCell, collections::BTreeMap, mem::ManuallyDrop, path::PathBuf};
 
 use freewheel_api::{
     Cut, KnownAs, Layered, Prepared, Progress, ReadBy, Saved, Source, TimeSlot,
@@ -195,10 +195,10 @@ impl Simulate {
         let identity = json!([content(&prepared.layout, &plan), prepared.plan.stores]);
         let identity = Some(Hash::of(identity.to_string().as_bytes()));
         let kept = Vec::from_iter((0..times.len().max(1)).filter(|&step| plan.keeps(step, times.len())));
-        let has_file = |step: &usize| self.keeping.file(&step.to_string()).is_some_and(|it| it.exists());
-        let had_files = Vec::from_iter(kept.iter().copied().filter(has_file));
-        self.keeping.check_may_write(had_files.iter().map(usize::to_string), identity)?;
-        let mut postponed = None;
+        let stamp = |step: usize| self.keeping.stamp(&step.to_string());
+        let had_files = BTreeMap::from_iter(kept.iter().filter_map(|&step| Some((step, stamp(step)?))));
+        self.keeping.check_may_write(had_files.keys().map(usize::to_string), identity)?;
+        let (mut postponed, mut takes_turns) = (None, true);
         let states = kept.len();
         let hear = async |step: usize, job: &Job| {
             if job.timetable.as_ref().is_some_and(|own| !timetable.includes(own)) {
@@ -240,7 +240,9 @@ impl Simulate {
                     state.observations = Some(client.observed_heads(job.id, model.read_by).await?);
                 }
                 // Another simulation may be writing there at this very time.
-                if had_files.binary_search(&step).is_err() && has_file(&step) {
+                let turn = self.keeping.take_turn(takes_turns).await;
+                takes_turns = turn.is_some();
+                if stamp(step).is_some_and(|now| had_files.get(&step) != Some(&now)) {
                     self.keeping.check_may_write([step.to_string()], identity)?;
                 }
                 state.out = match &destination {
@@ -253,7 +255,12 @@ impl Simulate {
                     None => self.keeping.save(&step.to_string(), &reader).await?,
                 };
                 if destination.is_none() && !self.here && !times.is_empty() {
-                    self.keeping.sign(&step.to_string(), job, content(reader.layout(), &plan), identity)?;
+                    // The second claims the receipts that format 9 wrote at this pace.
+                    let mut contents = vec![content(&prepared.layout, &plan), content(&prepared.layout, &as_given)];
+                    contents.dedup();
+                    for content in contents {
+                        self.keeping.sign(&step.to_string(), job, content, identity)?;
+                    }
                 }
             }
             if let Some(files) = files.take_if(|_| job.certified && heard.len() == states) {

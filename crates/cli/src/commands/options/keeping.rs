@@ -1,6 +1,12 @@
 //! What becomes of each result, where one command runs many jobs.
 
-use std::{collections::BTreeMap, fs::File, path::PathBuf};
+use std::{
+    collections::BTreeMap,
+    fs::{File, TryLockError},
+    os::unix::fs::MetadataExt,
+    path::PathBuf,
+    time::{Duration, Instant},
+};
 
 use freewheel_api::{Afterwards, Progress, Reader, json::Job};
 use freewheel_layered::is_at_object_store;
@@ -9,6 +15,9 @@ use serde::{Deserialize, Serialize};
 
 use super::check_folder_name;
 use crate::exit::{Context, Failure, Result};
+
+/// A command that keeps its turn for longer may be paused, and must not stop the others.
+const LONGEST_TURN: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
 pub struct Keeping {
@@ -34,6 +43,9 @@ struct Receipt {
     /// The simulation whose `--discard` makes this file the only copy. Up to format 9 it was not recorded.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     discarded_by: Option<Hash>,
+    /// It was written without `--discard`. Up to format 9 that was not recorded either.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_kept: bool,
 }
 
 impl Keeping {
@@ -64,12 +76,37 @@ impl Keeping {
         Some(self.out.as_ref()?.join(format!("{name}.npy")))
     }
 
+    /// Changes when the file of this name is replaced.
+    pub fn stamp(&self, name: &str) -> Option<(u64, i64, i64)> {
+        self.file(name)?.metadata().ok().map(|it| (it.ino(), it.mtime(), it.mtime_nsec()))
+    }
+
+    /// Until this is dropped, other simulations wait to write in the folder. Not every file system has locks.
+    pub async fn take_turn(&self, waits: bool) -> Option<File> {
+        let (folder, began) = (File::open(self.out.as_ref()?).ok()?, Instant::now());
+        loop {
+            match folder.try_lock() {
+                Ok(()) => return Some(folder),
+                Err(TryLockError::WouldBlock) if waits && began.elapsed() < LONGEST_TURN => {
+                    tokio::time::sleep(Duration::from_millis(5)).await;
+                }
+                Err(_) => return None,
+            }
+        }
+    }
+
     /// Notes in the folder that the file which was just saved under this name is this job's. `content` is of its heads, or of
     /// all that they follow from.
     pub fn sign(&self, name: &str, job: &Job, content: Hash, simulation: Option<Hash>) -> Result<()> {
         let Some((path, receipts)) = self.file(name).zip(self.receipts()) else { return Ok(()) };
         let file = File::open(&path).and_then(Hash::of_stream).trying_to(format_args!("read {}", path.display()))?;
-        let receipt = Receipt { job: job.id, content, file, discarded_by: simulation.filter(|_| self.discard) };
+        let receipt = Receipt {
+            job: job.id,
+            content,
+            file,
+            discarded_by: simulation.filter(|_| self.discard),
+            is_kept: !self.discard,
+        };
         let add = |mut file: File| {
             // The line is begun, and not ended, so that it stands apart from one that was torn.
             std::io::Write::write_all(&mut file, format!("\n{}", serde_json::json!(receipt)).as_bytes())?;
@@ -93,7 +130,8 @@ impl Keeping {
     pub fn check_may_write(&self, names: impl IntoIterator<Item = String>, simulation: Option<Hash>) -> Result<()> {
         let receipts = self.read_receipts();
         let discarders = BTreeMap::from_iter(receipts.iter().filter_map(|it| Some((it.content, it.discarded_by?))));
-        let owner = |it: &Receipt| (it.file, it.discarded_by.or(discarders.get(&it.content).copied()));
+        let owner =
+            |it: &Receipt| (it.file, it.discarded_by.or(discarders.get(&it.content).copied().filter(|_| !it.is_kept)));
         let mut others = BTreeMap::from_iter(receipts.iter().map(owner));
         others.retain(|_, owner| owner.is_some() && *owner != simulation);
         for path in names.into_iter().filter_map(|name| self.file(&name)).filter(|it| !others.is_empty() && it.exists())
