@@ -141,10 +141,12 @@ def test_the_discarded_steps_of_a_run_here_are_guarded(to_folder, tmp_path):
 
 
 @pytest.mark.xfail(raises=Breach, strict=True, reason="N724: a simulation is known only by its first days")
-def test_other_later_days_do_not_replace_discarded_steps(to_folder, tmp_path):
-    to_folder(WHOLE, 3, "--discard").json(), to_folder(WHOLE, 6, "--discard").json()
+def test_other_later_days_do_not_replace_discarded_steps(cluster, name, to_folder, tmp_path):
+    to_folder(WHOLE, 3, "--discard").json()
+    cluster.run("delete", "--job", to_folder(WHOLE, 6, "--discard").json()["id"]).json()
+    cluster.run("delete", "--model", f"{name}-days").json()
     before = np.load(tmp_path / "heads" / "4.npy")
     for steps in (3, 6):
-        to_folder(with_rain(3, 1.0), steps, "--discard", called="wet")
+        to_folder(with_rain(3, 1.0), steps, "--discard")
     with promised():
         assert np.array_equal(np.load(tmp_path / "heads" / "4.npy"), before)
