@@ -32,3 +32,19 @@ def test_containers_on_one_kernel_count_as_two_machines_only_if_they_are_said_to
         named.kill(), named.wait()
         cluster.join("worker2", data=tmp_path / "2")
         assert sorted(it["machine"] for it in cluster.ask("GET", "/v1/workers")) == ["one", "one", "other"]
+
+
+@pytest.mark.parametrize("is_drained", [True, False])
+def test_a_kernels_only_container_is_made_anew_under_another_host_name(tmp_path, is_drained):
+    with Containers(tmp_path, "--sites=1", "--workers=3") as cluster:
+        cluster.stop("worker2")
+        cluster.host = "one"
+        first = cluster.join("worker2", data=tmp_path / "first")
+        if is_drained:
+            cluster.run("drain", "one").json()
+        else:
+            first.kill()
+        first.wait(60)
+        cluster.host = "two"
+        cluster.join("worker2", data=tmp_path / "second")
+        assert sorted(it["machine"] for it in cluster.ask("GET", "/v1/workers")) == ["two", "worker0", "worker1"]

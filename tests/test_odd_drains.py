@@ -3,8 +3,11 @@
 import shutil
 import signal
 
+import pytest
+
 from lab import wait_until
 from one_site import OneSite
+from open_bugs import Breach, promised
 from operated_cluster import OperatedCluster
 
 
@@ -67,3 +70,19 @@ def test_a_site_of_two_machines_goes_on_working_after_a_drain_has_failed(tmp_pat
         site.solve()
         assert "needs two other machines" in site.run("drain", "b", "--patience", 2).json(1)["error"]["message"]
         assert site.verifies(site.run("submit", "basin", "--night", 1, "--wait").json())
+
+
+@pytest.mark.xfail(strict=True, raises=Breach, reason="N727: a drain is never called off")
+def test_a_site_of_three_with_one_dead_goes_on_working_after_a_drain_has_failed(tmp_path):
+    def count(what):
+        return sum(worker[what] for worker in cluster.run("workers").json()["workers"])
+
+    with OperatedCluster(tmp_path, "--sites=1", "--workers=3") as cluster:
+        cluster.run("load", "basin:side=40").json()
+        cluster.stop("worker2")
+        wait_until(lambda: count("alive") == 2, "it to be missed")
+        cluster.run("submit", "basin", "--wait").json()
+        cluster.run("drain", "worker1", "--patience", 5).json(1)
+        with promised():
+            assert count("draining") == 0
+            cluster.run("submit", "basin", "--night", 1, "--wait").json()

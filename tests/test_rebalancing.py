@@ -258,6 +258,30 @@ def test_a_daily_store_of_heads_grows_on_without_a_site(tmp_path, afterwards):
         np.testing.assert_allclose(xr.open_zarr(out)["head"], xr.open_zarr(tmp_path / "whole.zarr")["head"], atol=1e-4)
 
 
+def test_a_simulation_that_goes_on_at_a_twin_is_not_deleted_with_its_first_model(tmp_path):
+    whole, out = transient(plain(300), [30, 60, 90, 120, 150]), tmp_path / "heads.zarr"
+    with Sites(tmp_path, "--sites=3", "--workers=6") as cluster:
+
+        def simulate(steps):
+            store = write_anew(whole.isel(time=slice(steps)), tmp_path / "days.zarr")
+            return cluster.run("simulate", store, "--out", out, "--discard").json()
+
+        cluster.await_spares([simulate(2)])
+        first = cluster.ask("GET", "/v1/simulations/days")["model"]
+        cluster.destroy(cluster.at(2))
+        wait_until(lambda: any(site["absent"] for site in cluster.run("workers").json()["sites"]), "its absence")
+        cluster.run("rebalance", "days").json()
+        moved = simulate(4)
+        cluster.run("forget", "site2").json()
+        wait_until(lambda: all(job["model"] != first for job in cluster.ask("GET", "/v1/jobs")), "its steps to go")
+        status, answer = cluster.call("DELETE", f"/v1/models/{first}")
+        assert status == 409 and f"job {moved['id']} uses this model" in answer.decode()
+        assert simulate(5)["from_job"] == moved["id"]
+        for job in cluster.ask("GET", "/v1/jobs"):
+            cluster.call("DELETE", f"/v1/jobs/{job['id']}")
+        cluster.run("delete", "--model", first).json()
+
+
 @pytest.mark.xfail(strict=True, raises=Breach, reason="J91: a step that is under way stays with its site")
 def test_a_simulation_moves_in_the_middle_of_a_step(tmp_path):
     with Sites(tmp_path, "--sites=3", "--workers=6") as cluster:

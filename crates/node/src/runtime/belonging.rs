@@ -3,6 +3,8 @@
 //! The label may be lost, or from before labels named a site. It is written only after this check, since a wrong one
 //! would keep the folder out of its own cluster.
 
+use std::time::Duration;
+
 use freewheel_protocol::{
     BlobName, Catalog, Entry, FolderRecord, Outcome, Registration, Summary, Transaction, WorkerId, keys,
 };
@@ -15,6 +17,8 @@ use crate::{
         passed_over::{self, Keeping},
     },
 };
+
+const SECONDS_TO_JOIN: u32 = 10;
 
 pub async fn check(folder: &Folder, worker: WorkerId, site: &str, etcd: &Etcd) -> Result<()> {
     if folder.has_current_label() { Ok(()) } else { check_contents(folder, worker, site, etcd).await }
@@ -65,18 +69,35 @@ async fn home_if_not(site: &str, blobs: &[BlobName], etcd: &Etcd) -> Result<Opti
 
 /// Containers on one machine have host names of their own, and would keep all copies of a block on its disk.
 /// A worker that has joined before is let in, since it may have the last copy of something.
-pub async fn check_host_name(folder: &Folder, site: &str, name: &str, etcd: &Etcd) -> Result<()> {
+pub async fn check_host_name(folder: &Folder, worker: WorkerId, site: &str, name: &str, etcd: &Etcd) -> Result<()> {
     let Ok(boot) = std::fs::read_to_string("/proc/sys/kernel/random/boot_id") else { return Ok(()) };
-    let key = format!("{}{site}/{}", keys::KERNELS, boot.trim());
-    let (guard, writes) = (Some((key.clone(), 0)), vec![(key.clone(), Some(name.to_owned().into()))]);
-    let claim = persist(etcd, &Transaction { guard, writes, otherwise: vec![key], ..Transaction::default() }).await?;
-    match claim.entries.iter().find(|first| first.value != name && folder.store_identity().is_none()) {
-        None => Ok(()),
-        Some(first) => Err(Error::Invalid(format!(
-            "the hosts {name} and {0} share a kernel, and must not count as two machines; give --machine {0}",
-            String::from_utf8_lossy(&first.value)
-        ))),
+    let (key, mut revision) = (format!("{}{site}/{}", keys::KERNELS, boot.trim()), 0);
+    loop {
+        let (guard, writes) = (Some((key.clone(), revision)), vec![(key.clone(), Some(name.to_owned().into()))]);
+        let claim = Transaction { guard, writes, otherwise: vec![key.clone()], ..Transaction::default() };
+        let is_rival = |first: &Entry| first.value != name && folder.store_identity().is_none();
+        let Some(rival) = persist(etcd, &claim).await?.entries.into_iter().find(is_rival) else { return Ok(()) };
+        let first = String::from_utf8_lossy(&rival.value);
+        if has_another_worker(site, &first, worker, etcd).await? {
+            return Err(Error::Invalid(format!(
+                "the hosts {name} and {first} share a kernel, and must not count as two machines; give --machine {first}"
+            )));
+        }
+        revision = rival.revision;
     }
+}
+
+/// Whether the roster has one on that machine, or soon gets one: a worker claims its kernel just before it joins.
+async fn has_another_worker(site: &str, machine: &str, own: WorkerId, etcd: &Etcd) -> Result<bool> {
+    for _ in 0..SECONDS_TO_JOIN {
+        let entries = read(etcd, keys::WORKERS.into()).await?.entries;
+        let is_there = |it: Registration| it.site == site && it.machine == machine && it.id != own;
+        if entries.iter().any(|entry| serde_json::from_slice(&entry.value).is_ok_and(is_there)) {
+            return Ok(true);
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    Ok(false)
 }
 
 /// A replica with changes that etcd lacks may be their last record, and would soon be written over.

@@ -190,7 +190,7 @@ async fn open_services(options: NodeOptions, carriers: Carriers) -> Result<Opene
     };
     belonging::check(&folder, id, &site, &etcd).await?;
     if options.is_named_after_its_host {
-        belonging::check_host_name(&folder, &site, &options.machine, &etcd).await?;
+        belonging::check_host_name(&folder, id, &site, &options.machine, &etcd).await?;
     }
     belonging::keep_what_was_passed_over(&folder, &etcd).await?;
     let mut record = belonging::record_of(&folder, id, &etcd).await?;

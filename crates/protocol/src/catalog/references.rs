@@ -23,6 +23,8 @@ pub enum Reference<'a> {
     Audit(JobId, ModelId),
     /// The series is at work, or is a batch with answers. Any other goes with its model, and leaves its jobs.
     Series(&'a SeriesRecord, ModelId),
+    /// The job is the last step of a simulation that has gone on at a twin, and whose record stays with this model.
+    Continued(JobId, ModelId),
     /// The series has yet to go on from this job, or measures a tolerance from it.
     Input(&'a SeriesRecord, JobId),
 }
@@ -30,9 +32,11 @@ pub enum Reference<'a> {
 impl Reference<'_> {
     pub fn target(&self) -> Target {
         match *self {
-            Self::Equations(_, model) | Self::Borrowed(_, model) | Self::Audit(_, model) | Self::Series(_, model) => {
-                Target::Model(model)
-            }
+            Self::Equations(_, model)
+            | Self::Borrowed(_, model)
+            | Self::Audit(_, model)
+            | Self::Continued(_, model)
+            | Self::Series(_, model) => Target::Model(model),
             Self::Input(_, job) => Target::Job(job),
         }
     }
@@ -77,6 +81,17 @@ impl Catalog {
             .chain(of_jobs)
             .chain(self.jobs.values().flat_map(|job| audits(job)))
             .chain(of_series(|series| series.is_at_work() || series.spec.is_batch() && series.has_answers()))
+            .chain(self.series.values().filter_map(|series| self.continuation(series)))
+    }
+
+    fn continuation(&self, series: &SeriesRecord) -> Option<Reference<'_>> {
+        if series.spec.is_batch() {
+            return None;
+        }
+        let last = series.members.iter().flatten().rfind(|step| step.is_certified())?.job;
+        let model = self.jobs.get(&last).map(|job| job.model).or_else(|| Some(self.archive.get(last)?.model))?;
+        let has_moved = !self.layouts.get(&model)?.is_cut_like(self.layouts.get(&series.spec.model)?);
+        has_moved.then_some(Reference::Continued(last, series.spec.model))
     }
 }
 
@@ -119,6 +134,10 @@ impl fmt::Display for Reference<'_> {
             Self::Audit(job, _) => write!(
                 f,
                 "job {job} uses this model for the vectors that it audited before it moved; delete that job first"
+            ),
+            Self::Continued(job, _) => write!(
+                f,
+                "job {job} uses this model, whose simulation it continues on a twin; to give that up, delete the job first"
             ),
             Self::Series(batch, _) if batch.spec.is_batch() => {
                 write!(f, "batch {} uses this model; delete it first", batch.id)
