@@ -253,7 +253,7 @@ def test_a_folder_with_no_room_for_a_new_label_is_served_and_gets_one_later(clus
     wait_until(lambda: all(json.loads(label.read_text())["format"] > 8 for label in labels), "the new labels")
 
 
-@pytest.mark.xfail(strict=True, raises=Breach, reason="J61: it is taken on trust")
+@pytest.mark.xfail(strict=True, raises=Breach, reason="N731: it is taken on trust")
 def test_an_amplification_that_format_7_recorded_is_proved_again(cluster):
     def amplification():
         cluster.up().json()

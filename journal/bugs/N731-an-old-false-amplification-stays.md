@@ -1,4 +1,4 @@
-# J61 A false amplification from before format 8 stays with its model
+# N731 A false amplification from before format 8 stays with its model
 
 Status: open
 
