@@ -143,4 +143,4 @@ The independent tests of `c0bd6c09` left leads, by area, and suspicions from the
 | an independent test | One machine that is cut from another site delays crossing by 30 s or more | Not tried |
 | reading | A twin's simulation cannot add to the old one's store of heads | Not tried since a twin is made only on request |
 | an independent test | A projection that is given by code and as `esri_wkt` is lost | Not there (two systems, as GeoTIFF, after N635's fix) |
-| `no_job_of_that_crowd_waits_long_for_a_lucky_fence` | The late crowd is still overdue, by chance or by a defect | It failed on `969b81b3`, with a job at 1.7e-10 that waited for a set-up. Any change of a message makes it another run. Not traced |
+| `no_job_of_that_crowd_waits_long_for_a_lucky_fence` | The late crowd is still overdue, by chance or by a defect | Shown: N732 |
