@@ -39,6 +39,7 @@ def test_a_worker_is_not_drained_while_it_has_a_replica_that_a_restore_passed_ov
         assert leaver.process.wait(60) == 0
 
 
+@pytest.mark.xfail(strict=True, raises=Breach, reason="J8: a moved folder cannot be told from a copied one")
 def test_a_machine_is_drained_after_its_worker_has_got_another_id(tmp_path):
     """As it does when its site's last gateway is taken away."""
     with OperatedCluster(tmp_path, "--sites=1", "--workers=3") as cluster:
@@ -48,7 +49,8 @@ def test_a_machine_is_drained_after_its_worker_has_got_another_id(tmp_path):
         worker = cluster.start("worker2", listen="127.0.0.1:0")
         wait_until(lambda: "is ready at" in cluster.log("worker2"), "it to start")
         wait_until(lambda: len(cluster.ask("GET", "/v1/workers")) == 4, "it to be on the roster")
-        cluster.run("drain", "worker2").json()
+        with promised():
+            cluster.run("drain", "worker2").json()
         assert worker.wait(60) == 0 and len(cluster.ask("GET", "/v1/workers")) == 2
         assert cluster.run("verify", job["id"]).json()["verified"]
 
@@ -86,3 +88,17 @@ def test_a_site_of_three_with_one_dead_goes_on_working_after_a_drain_has_failed(
         with promised():
             assert count("draining") == 0
             cluster.run("submit", "basin", "--night", 1, "--wait").json()
+
+
+def test_a_drain_does_not_give_up_a_worker_whose_folder_was_copied(tmp_path):
+    def machines():
+        return {it["id"]: it["machine"] for it in cluster.ask("GET", "/v1/workers")}
+
+    with OperatedCluster(tmp_path, "--sites=1", "--workers=3") as cluster:
+        cluster.run("load", "basin:side=40").json()
+        cluster.stop("worker2")
+        copy = shutil.copytree(cluster.data("worker2"), tmp_path / "copy")
+        cluster.start("worker2", listen="127.0.0.1:0", data=copy)
+        wait_until(lambda: len(machines()) == 4, "it to be on the roster")
+        assert "keep its disks" in cluster.run("drain", "worker2", "--patience", 20).json(1)["error"]["message"]
+        assert cluster.plan["workers"][2]["listen"] in machines()

@@ -1,6 +1,6 @@
 # J8 A machine cannot be drained after its worker has got another id
 
-Status: fixed
+Status: open
 
 Found by: an independent reading of the journal and the manual.
 
@@ -10,4 +10,4 @@ Tests: `tests/test_odd_drains.py::test_a_machine_is_drained_after_its_worker_has
 
 **Cause.** A drain waits for every worker that the roster has on that machine.
 
-**Fix.** The roster says which entries' folders have since been started under another id, on the same machine. `drain` forgets those.
+**What was tried.** `drain` forgot the entries whose folder's id had since been started under another worker of that machine. A copy has the same id, so that lost data (N730), and was undone.

@@ -91,9 +91,6 @@ pub struct Enrolled {
     pub site: String,
     pub machine: String,
     pub api: String,
-    /// Its data folder has since been started under another id, on the same machine.
-    #[serde(default)]
-    pub moved: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize, IntoParams)]
@@ -196,19 +193,9 @@ impl Cluster {
     }
 }
 
-impl Enrolled {
-    /// The `roster` has each entry's revision.
-    pub(crate) fn all(roster: &[(u64, Registration)]) -> Vec<Self> {
-        let place = |it: &Registration| (it.site.clone(), it.machine.clone(), it.folder.id);
-        let mut in_order = Vec::from_iter(roster);
-        in_order.sort_by_key(|(revision, _)| revision);
-        let latest = std::collections::BTreeMap::from_iter(in_order.into_iter().map(|(_, it)| (place(it), it)));
-        let enrolled = |(_, worker): &(u64, Registration)| {
-            let (heir, Registration { id, site, machine, api, folder, .. }) = (latest[&place(worker)], worker.clone());
-            let moved = heir.id != id && folder.id.is_some() && heir.folder.replaced_at >= folder.replaced_at;
-            Self { id: id.to_string(), site, machine, api, moved }
-        };
-        roster.iter().map(enrolled).collect()
+impl From<Registration> for Enrolled {
+    fn from(Registration { id, site, machine, api, .. }: Registration) -> Self {
+        Self { id: id.to_string(), site, machine, api }
     }
 }
 
