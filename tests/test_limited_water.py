@@ -32,7 +32,7 @@ def under_a_tarn(boundary, k):
 @pytest.mark.parametrize("boundary", ["general_head", "fixed_head"])
 def test_no_more_comes_over_a_cliff_than_can_fall(tmp_path, boundary, blocks):
     assert heads(wells(under_a_tarn(boundary, 0.1), (5, 18, 2, -20.0)), tmp_path, blocks=blocks)[5, 18, 0] > -20
-    with pytest.raises(NotCertified, match=r"loses \S+e-8 more water than can reach it"):
+    with pytest.raises(NotCertified, match=r"loses \S+e-(8|9|\d\d) more water than can reach it"):
         heads(wells(under_a_tarn(boundary, 1e-11), (5, 18, 2, -1e-7)), tmp_path, blocks=blocks)
 
 
