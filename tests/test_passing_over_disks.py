@@ -150,6 +150,7 @@ def solve_and_add_a_site_that_is_down(cluster):
 def test_a_sites_only_machine_is_not_waited_for_and_does_not_start_the_cluster_on_a_backup(tmp_path):
     with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
         job = solve_and_add_a_site(cluster)
+        await_news_of_the_growth(cluster, "worker2")
         draft = sicken_lineage(cluster, "worker2", os.mkfifo)
         cluster.back_up()
         cluster.run("delete", "--job", job, "--patience", 30).json()
