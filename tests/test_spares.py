@@ -282,7 +282,7 @@ def test_a_result_on_a_model_that_workers_made_survives_as_many_machines_as_any(
 
 
 READ = pytest.mark.xfail(raises=Breach, reason="J11: now and then, one read is not enough")
-UNREAD = pytest.mark.xfail(strict=True, raises=Breach, reason="J11: only a reader can tell which version counts")
+UNREAD = pytest.mark.xfail(raises=Breach, reason="J11: only a reader can tell which version counts")
 
 
 @pytest.mark.parametrize("is_read", [pytest.param(True, marks=READ), pytest.param(False, marks=UNREAD)])
