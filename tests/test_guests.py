@@ -149,7 +149,7 @@ def test_the_guests_key_does_not_pass_for_a_workers(site):
     context.check_hostname = False
     context.load_cert_chain(site.folder / "keys/guest.pem", site.folder / "keys/guest.key")
     port = bytes([site.port & 127 | 128, site.port >> 7 & 127 | 128, site.port >> 14])
-    version, address = (11).to_bytes(2, "little"), socket.inet_aton(MACHINES["anchor2"]) + port
+    version, address = (12).to_bytes(2, "little"), socket.inet_aton(MACHINES["anchor2"]) + port
     worker, guest = b"\0" + address, b"\2" + address
 
     def greet(name, cluster, purpose, packets):

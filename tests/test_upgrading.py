@@ -34,6 +34,8 @@ FORMAT_8 = ROOT / "tests/data/format-8.zip"
 """Written by c0bd6c09."""
 FORMAT_9 = ROOT / "tests/data/format-9.zip"
 """Written by 95704dc2."""
+FORMAT_10 = ROOT / "tests/data/format-10.zip"
+"""Written by 6593cca4."""
 WATERED_WELL = ROOT / "tests/data/format-3-watered-well.zip"
 """Written by 6d137ec4, with `fill_with_a_watered_well`."""
 OBSERVED_HOLE = ROOT / "tests/data/format-4-observed-hole.zip"
@@ -64,7 +66,9 @@ def assert_refuses_and_changes_nothing(cluster, complaint):
 
 
 @pytest.mark.parametrize(
-    "stored", [FORMAT_2, FORMAT_3, FORMAT_4, FORMAT_5, FORMAT_6, FORMAT_7, FORMAT_8, FORMAT_9], ids=list("23456789")
+    "stored",
+    [FORMAT_2, FORMAT_3, FORMAT_4, FORMAT_5, FORMAT_6, FORMAT_7, FORMAT_8, FORMAT_9, FORMAT_10],
+    ids=range(2, 11),
 )
 def test_what_an_earlier_format_stored_is_read_and_then_closed_to_its_build(cluster, tmp_path, stored):
     said = put_back(cluster, stored)

@@ -12,7 +12,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 const MAGIC: &[u8; 9] = b"FREEWHEEL";
 /// Covers the frames' contents as well. Raise it with any change to a message.
-const VERSION: u16 = 11;
+const VERSION: u16 = 12;
 const MAX_MESSAGE_BYTES: usize = 1024;
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
