@@ -1,5 +1,6 @@
 """A run with other data or options costs a simulation neither its discarded steps nor its way on."""
 
+import fcntl
 import json
 import subprocess
 
@@ -12,7 +13,7 @@ from operated_cluster import contents
 from support import BAD_INPUT
 from test_growing_stores import WHOLE, assert_has, simulate, with_rain  # noqa: F401
 from test_tidying import MONTH, basin, cluster, ids, name, steps_file  # noqa: F401
-from valley import refusal, write
+from valley import refusal, valley, write
 
 # ruff: noqa: F811 (the fixtures)
 pytestmark = pytest.mark.filterwarnings("ignore:Object at freewheel-unfinished")
@@ -131,16 +132,13 @@ def test_old_receipts_with_a_pace_count_at_another(paced_in_format_9, to_folder)
         assert run.status == 0
 
 
-@pytest.mark.xfail(raises=Breach, strict=True, reason="N723: --here writes no receipts")
 def test_the_discarded_steps_of_a_run_here_are_guarded(to_folder, tmp_path):
     to_folder(WHOLE, 3, "--here", "--discard").json()
     before = contents(tmp_path / "heads")
     to_folder(with_rain(0, 1.0), 2, called="wet")
-    with promised():
-        assert contents(tmp_path / "heads") == before
+    assert contents(tmp_path / "heads") == before
 
 
-@pytest.mark.xfail(raises=Breach, strict=True, reason="N724: a simulation is known only by its first days")
 def test_other_later_days_do_not_replace_discarded_steps(cluster, name, to_folder, tmp_path):
     to_folder(WHOLE, 3, "--discard").json()
     cluster.run("delete", "--job", to_folder(WHOLE, 6, "--discard").json()["id"]).json()
@@ -148,5 +146,51 @@ def test_other_later_days_do_not_replace_discarded_steps(cluster, name, to_folde
     before = np.load(tmp_path / "heads" / "4.npy")
     for steps in (3, 6):
         to_folder(with_rain(3, 1.0), steps, "--discard")
-    with promised():
-        assert np.array_equal(np.load(tmp_path / "heads" / "4.npy"), before)
+    assert np.array_equal(np.load(tmp_path / "heads" / "4.npy"), before)
+
+
+def test_a_run_here_keeps_its_folder_as_its_store_grows_but_not_once_a_day_is_changed(to_folder, tmp_path):
+    for steps in (3, 3, 5):
+        to_folder(WHOLE, steps, "--here", "--discard").json()
+    before = contents(tmp_path / "heads")
+    assert "3.npy is from another" in refusal(to_folder(with_rain(3, 1.0), 6, "--here", "--discard").json(BAD_INPUT))
+    assert contents(tmp_path / "heads") == before
+
+
+def test_a_steady_state_is_guarded_where_its_file_is_the_only_copy(cluster, name, tmp_path):
+    def steady(rain, *how):
+        store = write(valley(rain=rain), tmp_path / "steady.zarr")
+        return cluster.run("simulate", store, "--name", name, "--out", tmp_path / "heads", "--discard", *how)
+
+    job = steady(3e-3).json()["id"]
+    steady(1e-3, "--here").json(), steady(1e-3, "--here").json()
+    assert "is from another simulation" in refusal(steady(2e-3, "--here").json(BAD_INPUT))
+    assert cluster.run("verify", job).json()["verified"]
+
+
+@pytest.mark.parametrize("how", [[], ["--send"]], ids=["by the cluster", "by the client"])
+def test_the_same_later_days_are_solved_anew_into_their_folder(cluster, to_folder, how):
+    to_folder(WHOLE, 3, "--discard", *how).json()
+    cluster.run("delete", "--job", to_folder(WHOLE, 5, "--discard", *how).json()["id"]).json()
+    assert len(ids(to_folder(WHOLE, 6, "--discard", *how))) == 6
+
+
+def test_a_series_spares_a_step_that_was_discarded_since_it_began(to_folder, tmp_path):
+    out, file = tmp_path / "heads", tmp_path / "wells.json"
+    file.write_text(json.dumps({"scenarios": [{"name": str(it), "edits": [{"add": it}]} for it in range(30)]}))
+    command = [program("freewheel"), "--json", "series", "--here", "basin:side=8", file, "--out", out]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, bufsize=0, pipesize=4096) as slow:
+        assert slow.stdout.read(1)
+        to_folder(WHOLE, 30, "--keep", 28, "--discard").json()
+        only_copy = (out / "28.npy").read_bytes()
+        slow.communicate()
+    assert (out / "27.npy").exists() and slow.returncode == BAD_INPUT and (out / "28.npy").read_bytes() == only_copy
+
+
+def test_no_step_is_replaced_while_a_paused_command_is_replacing_it(to_folder, tmp_path):
+    to_folder(with_rain(0, 1.0), 3, "--here", called="wet").json()
+    with (tmp_path / "heads" / "1.npy").open("rb") as held:
+        fcntl.flock(held, fcntl.LOCK_EX)
+        assert "another command is replacing" in refusal(to_folder(WHOLE, 3, "--discard").json(1))
+        assert held.read() == (tmp_path / "heads" / "1.npy").read_bytes()
+    assert to_folder(WHOLE, 3, "--discard").json()["certified"]

@@ -12,6 +12,6 @@ Tests: `tests/test_rival_simulations.py::test_a_file_that_was_replaced_since_the
 
 **Fix.** It asks again if a file's inode or time has changed. Asking, writing and signing are done under a lock on the folder.
 
-**A limit.** Where there are no locks, or after 20 s of waiting for one, a command goes on without, so that a paused one stops no other. Two that write the same step at the same moment may then both pass. By reading, `series` still asks only when it begins.
+**Since then.** N734 has replaced the lock, and by N733 `series` asks too.
 
 **Cost.** A `stat` and a lock for each step.

@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use freewheel_model::{BlockId, Hash, InactiveWells, Layout, Slab, VectorWriter, kind::groundwater::FaceRule};
+use freewheel_model::{BlockId, Draft, Hash, InactiveWells, Layout, Slab, VectorWriter, kind::groundwater::FaceRule};
 use futures::{StreamExt, stream};
 
 use super::{Call, Client, Progress, blocks_at_once, holders::Holders};
@@ -108,11 +108,17 @@ impl Reader {
 
     /// Fills a file of the range's length, and finishes it.
     pub async fn save(&self, range: Range<u64>, file: VectorWriter, progress: &Progress) -> Result<()> {
+        let draft = self.fill(range, file, progress).await?;
+        blocking(|| Ok(draft.finish()?)).await
+    }
+
+    /// The same, but the file does not get its name yet.
+    pub async fn fill(&self, range: Range<u64>, file: VectorWriter, progress: &Progress) -> Result<Draft> {
         self.check_range(&range)?;
         let file = Arc::new(file);
         let shared = file.clone();
         self.read(range, Arc::new(move |positions, values| Ok(shared.write(positions, values)?)), progress).await?;
-        blocking(|| Ok(Arc::into_inner(file).expect("every block is written").finish()?)).await
+        blocking(|| Ok(Arc::into_inner(file).expect("every block is written").filled()?)).await
     }
 
     async fn read(&self, range: Range<u64>, sink: Sink, progress: &Progress) -> Result<()> {

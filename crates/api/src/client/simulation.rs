@@ -5,7 +5,7 @@
 
 use axum::http::Method;
 use freewheel_layered::SavedHeads;
-use freewheel_model::{Layout, Origin, Vector};
+use freewheel_model::{Hash, Layout, Origin, Vector};
 use freewheel_protocol::{Difference, Membership, SeriesId};
 use serde_json::json;
 
@@ -14,6 +14,7 @@ use super::{
     collecting::Bookmark,
     derived::{Label, origin_to_assemble},
     escaped,
+    growth::read_history,
 };
 use crate::{
     Error, ErrorKind, Result,
@@ -38,6 +39,11 @@ pub enum Saved {
 }
 
 impl Prepared {
+    /// Its store as it is now, which may have grown since it was loaded.
+    pub fn present_origin(&self) -> Option<&Origin> {
+        self.plan.survey.as_ref().map(|survey| &survey.origin).or(self.layout.origin.as_ref())
+    }
+
     /// What its heads follow from besides the store as it was first loaded: appended times, or heads to start from.
     pub fn further_inputs(&self) -> Option<serde_json::Value> {
         let has_grown =
@@ -48,6 +54,26 @@ impl Prepared {
 }
 
 impl Client {
+    /// For each step, a hash of the data that its heads follow from, which appending times does not change. There are none
+    /// if the steps were not surveyed.
+    pub async fn data_up_to_each_step(&self, prepared: &Prepared) -> Vec<Hash> {
+        let Some((origin, grid)) = prepared.present_origin().zip(prepared.layout.grid) else { return Vec::new() };
+        let history = match &prepared.plan.survey {
+            // In one tile, since digests depend on the cut. What cannot be read is for its step to report.
+            _ if self.is_embedded() => read_history(origin.clone(), grid.whole(), true).await.unwrap_or_default().0.0,
+            Some(survey) => survey.history.0.clone(),
+            None => return Vec::new(),
+        };
+        let timeless = Vec::from_iter(origin.variables.iter().filter(|(name, _)| !history.contains_key(*name)));
+        let mut so_far = Hash::of(json!([timeless, origin.plan, origin.layers]).to_string().as_bytes());
+        let add = |step: usize| {
+            let digests = Vec::from_iter(history.iter().filter_map(|(name, all)| Some((name, all.get(step)?))));
+            so_far = Hash::of(json!([so_far, digests]).to_string().as_bytes());
+            so_far
+        };
+        (0..history.get("time").map_or(0, Vec::len)).map(add).collect()
+    }
+
     pub async fn simulations(&self) -> Result<Vec<Simulation>> {
         self.ask(Call::get("/v1/simulations")).await
     }

@@ -76,14 +76,14 @@ impl<'a> Hearer<'a> {
             (None, _) => self.exit = Exit::NotCertified,
             (Some(job), Some(keeping)) if is_stored => {
                 let save = async |client: &Client| {
-                    keeping.save(name, &client.reader(job.id, Which::default()).await?).await.map_err(|it| it.error)
+                    keeping.draft(name, &client.reader(job.id, Which::default()).await?).await.map_err(|it| it.error)
                 };
                 match gaps.read(job.id, save).await? {
-                    Ok(file) => out = file,
+                    Ok(draft) => {
+                        let content = (keeping.discard && !self.client.is_embedded()).then(|| vector_hash(job));
+                        out = keeping.publish(name, draft, job.id, content.as_slice(), None).await?;
+                    }
                     Err(why) => (refusal, self.exit) = (Some(why), Exit::NotCertified),
-                }
-                if out.is_some() && keeping.discard && !self.client.is_embedded() {
-                    keeping.sign(name, job, vector_hash(job), None)?;
                 }
             }
             // An earlier run has written its file, or else another has just discarded it.

@@ -1,19 +1,19 @@
 //! Solving a layered groundwater model in Zarr, and following those that a cluster is solving.
 
-use std::{cell::RefCell, collections::BTreeMap, mem::ManuallyDrop, path::PathBuf};
+use std::{cell::RefCell, mem::ManuallyDrop, path::PathBuf};
 
 use freewheel_api::{
     Cut, KnownAs, Layered, Prepared, Progress, ReadBy, Saved, Source, TimeSlot,
     json::{self, Job, Plan, Which},
 };
 use freewheel_layered::results::{Timetable, When};
-use freewheel_model::{Hash, Layout};
+use freewheel_model::{Hash, Layout, Origin};
 use serde::Serialize;
 use serde_json::json;
 
 use super::{
     layered::open_zones,
-    options::{JobOptions, Keeping, Outputs, open_layered, store_path, usual_name},
+    options::{Claim, JobOptions, Keeping, Outputs, open_layered, store_path, usual_name},
     shortfall,
     solve::embedded,
 };
@@ -192,13 +192,24 @@ impl Simulate {
                 outcome => outcome?,
             }
         }
-        let identity = json!([content(&prepared.layout, &plan), prepared.plan.stores]);
-        let identity = Some(Hash::of(identity.to_string().as_bytes()));
+        let first = prepared.layout.origin.as_ref();
+        let identity = |data: Hash| Hash::of(json!([data, prepared.plan.stores]).to_string().as_bytes());
+        let [simulation, as_it_is] = [first, prepared.present_origin()].map(|it| identity(content(it, &plan)));
         let kept = Vec::from_iter((0..times.len().max(1)).filter(|&step| plan.keeps(step, times.len())));
-        let stamp = |step: usize| self.keeping.stamp(&step.to_string());
-        let had_files = BTreeMap::from_iter(kept.iter().filter_map(|&step| Some((step, stamp(step)?))));
-        self.keeping.check_may_write(had_files.keys().map(usize::to_string), identity)?;
-        let (mut postponed, mut takes_turns) = (None, true);
+        let so_far = if self.keeping.may_guard() { client.data_up_to_each_step(&prepared).await } else { Vec::new() };
+        let options = identity(content(None, &plan));
+        let claim = |step: usize| {
+            let so_far = so_far.get(step).map_or(as_it_is, |&data| Hash::of_list(&[data, options]));
+            Some(Claim { simulation, inputs: [as_it_is, so_far] })
+        };
+        self.keeping.check_may_write(kept.iter().map(|&step| (step.to_string(), claim(step))))?;
+        // The second claims the receipts that format 9 wrote at this pace.
+        let mut contents = vec![content(first, &plan), content(first, &as_given)];
+        contents.dedup();
+        // A cluster never discards a steady state, which is its own last step.
+        let signs = if self.here { self.keeping.discard } else { !times.is_empty() };
+        let contents = if signs { &contents[..] } else { &[] };
+        let mut postponed = None;
         let states = kept.len();
         let hear = async |step: usize, job: &Job| {
             if job.timetable.as_ref().is_some_and(|own| !timetable.includes(own)) {
@@ -239,12 +250,6 @@ impl Simulate {
                 if model.origin.variables.contains_key("observation_x") {
                     state.observations = Some(client.observed_heads(job.id, model.read_by).await?);
                 }
-                // Another simulation may be writing there at this very time.
-                let turn = self.keeping.take_turn(takes_turns).await;
-                takes_turns = turn.is_some();
-                if stamp(step).is_some_and(|now| had_files.get(&step) != Some(&now)) {
-                    self.keeping.check_may_write([step.to_string()], identity)?;
-                }
                 state.out = match &destination {
                     Some(store) => {
                         known.borrow_mut()[step] = KnownAs::Vector(reader.hash());
@@ -252,16 +257,11 @@ impl Simulate {
                         saved = saved.max(reader.export_step(store, slot, &mut postponed, &Progress::default()).await?);
                         Some(store.store.clone().into())
                     }
-                    None => self.keeping.save(&step.to_string(), &reader).await?,
-                };
-                if destination.is_none() && !self.here && !times.is_empty() {
-                    // The second claims the receipts that format 9 wrote at this pace.
-                    let mut contents = vec![content(&prepared.layout, &plan), content(&prepared.layout, &as_given)];
-                    contents.dedup();
-                    for content in contents {
-                        self.keeping.sign(&step.to_string(), job, content, identity)?;
+                    None => {
+                        let draft = self.keeping.draft(&step.to_string(), &reader).await?;
+                        self.keeping.publish(&step.to_string(), draft, job.id, contents, claim(step)).await?
                     }
-                }
+                };
             }
             if let Some(files) = files.take_if(|_| job.certified && heard.len() == states) {
                 files.finish().await?;
@@ -288,7 +288,9 @@ impl Simulate {
             known.borrow_mut()[step] = KnownAs::Job(job);
             writing.files.is_none()
                 && (destination.is_some()
-                    || [&plan, &as_given].iter().any(|it| has_saved(&step.to_string(), job, content(layout, it))))
+                    || [&plan, &as_given]
+                        .iter()
+                        .any(|it| has_saved(&step.to_string(), job, content(layout.origin.as_ref(), it))))
         };
         client.simulate(&prepared, self.keeping.afterwards(self.here), can_spare, hear).await?;
         let kept = (0..heard.last().copied().unwrap_or(0)).filter(|&step| plan.keeps(step, times.len()));
@@ -306,8 +308,8 @@ impl Simulate {
 }
 
 /// Of all that a simulation's heads follow from. The hash of a step's own heads is lost with its job.
-fn content(layout: &Layout, plan: &Plan) -> Hash {
-    let data = layout.origin.as_ref().map(|origin| (&origin.variables, origin.plan));
+fn content(origin: Option<&Origin>, plan: &Plan) -> Hash {
+    let data = origin.map(|origin| (&origin.variables, origin.plan));
     Hash::of(json!([data, plan.each]).to_string().as_bytes())
 }
 

@@ -86,6 +86,21 @@ impl Draft {
         folder::sync(folder_of(&place)).map_err(Error::io(folder_of(&place)))
     }
 
+    /// The same, but the draft is given back if a file has its name. Only a file system with hard links can tell for sure.
+    pub fn finish_unless_taken(self) -> Result<Option<Self>> {
+        self.file.sync_all().map_err(Error::io(&self.place))?;
+        let linked = {
+            let _held = named();
+            self.link(&self.place)
+        };
+        if linked.is_err() {
+            return if self.place.is_file() { Ok(Some(self)) } else { self.finish().map(|()| None) };
+        }
+        named().retain(|other| Some(&**other) != self.name.as_deref());
+        drop(self.name);
+        folder::sync(folder_of(&self.place)).map(|()| None).map_err(Error::io(folder_of(&self.place)))
+    }
+
     /// For a process that is about to exit without waiting for its threads. No draft is begun or finished after this.
     pub fn abandon_all() {
         let named = named();

@@ -52,7 +52,7 @@ impl VectorWriter {
     }
 
     /// Syncs the file, which then lacks only its name.
-    pub(crate) fn filled(self) -> Result<Draft> {
+    pub fn filled(self) -> Result<Draft> {
         self.map.flush().map_err(Error::io(&self.path))?;
         Ok(self.draft)
     }

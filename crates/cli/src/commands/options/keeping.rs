@@ -1,22 +1,26 @@
 //! What becomes of each result, where one command runs many jobs.
 
 use std::{
+    cell::RefCell,
     collections::BTreeMap,
     fs::{File, TryLockError},
+    io::{ErrorKind, Seek},
     os::unix::fs::MetadataExt,
-    path::PathBuf,
+    path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
-use freewheel_api::{Afterwards, Progress, Reader, json::Job};
+use freewheel_api::{Afterwards, Progress, Reader};
 use freewheel_layered::is_at_object_store;
-use freewheel_model::{Hash, VectorWriter, create_folder};
-use serde::{Deserialize, Serialize};
+use freewheel_model::{Draft, Hash, VectorWriter, create_folder};
 
-use super::check_folder_name;
+use super::{
+    check_folder_name,
+    receipts::{Claim, Owners, Receipt},
+};
 use crate::exit::{Context, Failure, Result};
 
-/// A command that keeps its turn for longer may be paused, and must not stop the others.
+/// A command that keeps its turn for longer may be paused, and nobody is to wait for it for ever.
 const LONGEST_TURN: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
@@ -31,21 +35,8 @@ pub struct Keeping {
     // journal/bugs/B1-a-series-deleted-anothers-results.md says what it may delete.
     #[arg(long)]
     pub discard: bool,
-}
-
-/// Says whose result a file in the folder is, which its name cannot: another run may have written there too.
-#[derive(Serialize, Deserialize)]
-struct Receipt {
-    job: u64,
-    /// Tells the job from any of another cluster, which may have the same number.
-    content: Hash,
-    file: Hash,
-    /// The simulation whose `--discard` makes this file the only copy. Up to format 9 it was not recorded.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    discarded_by: Option<Hash>,
-    /// It was written without `--discard`. Up to format 9 that was not recorded either.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    is_kept: bool,
+    #[arg(skip)]
+    owners: RefCell<Owners>,
 }
 
 impl Keeping {
@@ -64,56 +55,52 @@ impl Keeping {
         if self.discard || is_embedded { Afterwards::Discard } else { Afterwards::Keep }
     }
 
-    /// Returns the file that it wrote, if one was asked for.
-    pub async fn save(&self, name: &str, reader: &Reader) -> Result<Option<PathBuf>> {
+    /// The whole file, if one was asked for, which lacks only its name.
+    pub async fn draft(&self, name: &str, reader: &Reader) -> Result<Option<Draft>> {
         let Some(path) = self.file(name) else { return Ok(None) };
         let unknowns = reader.layout().unknowns;
-        reader.save(0..unknowns, VectorWriter::create(&path, unknowns)?, &Progress::default()).await?;
-        Ok(Some(path))
+        Ok(Some(reader.fill(0..unknowns, VectorWriter::create(&path, unknowns)?, &Progress::default()).await?))
     }
 
-    pub fn file(&self, name: &str) -> Option<PathBuf> {
-        Some(self.out.as_ref()?.join(format!("{name}.npy")))
-    }
-
-    /// Changes when the file of this name is replaced.
-    pub fn stamp(&self, name: &str) -> Option<(u64, i64, i64)> {
-        self.file(name)?.metadata().ok().map(|it| (it.ino(), it.mtime(), it.mtime_nsec()))
-    }
-
-    /// Until this is dropped, other simulations wait to write in the folder. Not every file system has locks.
-    pub async fn take_turn(&self, waits: bool) -> Option<File> {
-        let (folder, began) = (File::open(self.out.as_ref()?).ok()?, Instant::now());
+    /// Gives a job's draft its name, unless that would replace the only copy of another step. It first gets a receipt for
+    /// each of `contents`, which are of its heads, or of all that they follow from.
+    pub async fn publish(
+        &self,
+        name: &str,
+        draft: Option<Draft>,
+        job: u64,
+        contents: &[Hash],
+        claim: Option<Claim>,
+    ) -> Result<Option<PathBuf>> {
+        let (Some(mut draft), Some(path), Some(receipts)) = (draft, self.file(name), self.receipts()) else {
+            return Ok(None);
+        };
+        let file = hash_of(draft.file(), &path)?;
+        let (discarded_by, inputs) = claim.filter(|_| self.discard).map(|it| (it.simulation, it.inputs)).unzip();
+        let receipt = |&content| Receipt { job, content, file, discarded_by, is_kept: !self.discard, inputs };
         loop {
-            match folder.try_lock() {
-                Ok(()) => return Some(folder),
-                Err(TryLockError::WouldBlock) if waits && began.elapsed() < LONGEST_TURN => {
-                    tokio::time::sleep(Duration::from_millis(5)).await;
+            let old = take_turn(&path).await?;
+            if let Some(old) = &old {
+                self.check_may_replace(old, &path, claim, Some(file))?;
+            }
+            Receipt::add_all(contents.iter().map(receipt), &receipts)
+                .trying_to(format_args!("write {}", receipts.display()))?;
+            if old.is_some() {
+                draft.finish()?;
+                return Ok(Some(path));
+            }
+            match draft.finish_unless_taken()? {
+                Some(forestalled) if path.is_file() => draft = forestalled,
+                Some(_) => {
+                    return Err(Failure::failed(format!("{} was moved meanwhile; run this again", path.display())));
                 }
-                Err(_) => return None,
+                None => return Ok(Some(path)),
             }
         }
     }
 
-    /// Notes in the folder that the file which was just saved under this name is this job's. `content` is of its heads, or of
-    /// all that they follow from.
-    pub fn sign(&self, name: &str, job: &Job, content: Hash, simulation: Option<Hash>) -> Result<()> {
-        let Some((path, receipts)) = self.file(name).zip(self.receipts()) else { return Ok(()) };
-        let file = File::open(&path).and_then(Hash::of_stream).trying_to(format_args!("read {}", path.display()))?;
-        let receipt = Receipt {
-            job: job.id,
-            content,
-            file,
-            discarded_by: simulation.filter(|_| self.discard),
-            is_kept: !self.discard,
-        };
-        let add = |mut file: File| {
-            // The line is begun, and not ended, so that it stands apart from one that was torn.
-            std::io::Write::write_all(&mut file, format!("\n{}", serde_json::json!(receipt)).as_bytes())?;
-            file.sync_data()
-        };
-        let added = File::options().create(true).append(true).open(&receipts).and_then(add);
-        added.trying_to(format_args!("write {}", receipts.display()))
+    pub fn file(&self, name: &str) -> Option<PathBuf> {
+        Some(self.out.as_ref()?.join(format!("{name}.npy")))
     }
 
     /// Tells whether the folder has a job's result under some name, as it was signed for. So it does if there is no folder.
@@ -126,36 +113,73 @@ impl Keeping {
         }
     }
 
+    /// Whether the folder has, or is to get, files that are not to be written over.
+    pub fn may_guard(&self) -> bool {
+        self.receipts().is_some_and(|receipts| self.discard || receipts.exists())
+    }
+
     /// Refuses to write under these names if that would replace the only copy of a step of any other simulation than this.
-    pub fn check_may_write(&self, names: impl IntoIterator<Item = String>, simulation: Option<Hash>) -> Result<()> {
-        let receipts = self.read_receipts();
-        let discarders = BTreeMap::from_iter(receipts.iter().filter_map(|it| Some((it.content, it.discarded_by?))));
-        let owner =
-            |it: &Receipt| (it.file, it.discarded_by.or(discarders.get(&it.content).copied().filter(|_| !it.is_kept)));
-        let mut others = BTreeMap::from_iter(receipts.iter().map(owner));
-        others.retain(|_, owner| owner.is_some() && *owner != simulation);
-        for path in names.into_iter().filter_map(|name| self.file(&name)).filter(|it| !others.is_empty() && it.exists())
-        {
-            let file =
-                File::open(&path).and_then(Hash::of_stream).trying_to(format_args!("read {}", path.display()))?;
-            if others.contains_key(&file) {
-                return Err(Failure::bad_input(format!(
-                    "{} is from another simulation, which has discarded its steps, so it is not written over; remove those \
-                     files, or give another folder",
-                    path.display()
-                )));
+    pub fn check_may_write(&self, names: impl IntoIterator<Item = (String, Option<Claim>)>) -> Result<()> {
+        for (name, claim) in names {
+            if let Some(path) = self.file(&name)
+                && let Some(old) = open_if_there(&path)?
+            {
+                self.check_may_replace(&old, &path, claim, None)?;
             }
         }
         Ok(())
     }
 
-    fn read_receipts(&self) -> Vec<Receipt> {
-        let lines = self.receipts().and_then(|path| std::fs::read(path).ok()).unwrap_or_default();
-        lines.split(|&byte| byte == b'\n').filter_map(|line| serde_json::from_slice(line).ok()).collect()
+    fn check_may_replace(&self, old: &File, path: &Path, claim: Option<Claim>, by: Option<Hash>) -> Result<()> {
+        let mut owners = self.owners.borrow_mut();
+        self.receipts().iter().for_each(|receipts| owners.catch_up(receipts));
+        if owners.has_discarders() && owners.guards(hash_of(old, path)?, claim, by) {
+            return Err(Failure::bad_input(format!(
+                "{} is from another simulation, which has discarded its steps, so it is not written over; remove those \
+                 files, or give another folder",
+                path.display()
+            )));
+        }
+        Ok(())
     }
 
-    /// Lines of JSON that are only ever added to.
+    fn read_receipts(&self) -> Vec<Receipt> {
+        self.receipts().map(|path| Receipt::read_from(&path, &mut 0)).unwrap_or_default()
+    }
+
     fn receipts(&self) -> Option<PathBuf> {
         Some(self.out.as_ref()?.join(".freewheel-receipts"))
+    }
+}
+
+fn hash_of(mut file: &File, path: &Path) -> Result<Hash> {
+    file.rewind().and_then(|()| Hash::of_stream(file)).trying_to(format_args!("read {}", path.display()))
+}
+
+fn open_if_there(path: &Path) -> Result<Option<File>> {
+    // NFS locks only what is open for writing.
+    let open = || File::options().read(true).write(true).open(path).or_else(|_| File::open(path));
+    match path.is_file().then(open).transpose() {
+        Err(why) if why.kind() == ErrorKind::NotFound => Ok(None),
+        opened => opened.trying_to(format_args!("read {}", path.display())),
+    }
+}
+
+/// The file that has this name, which no other command replaces until it is dropped. Not every file system has locks.
+async fn take_turn(path: &Path) -> Result<Option<File>> {
+    let began = Instant::now();
+    loop {
+        let Some(file) = open_if_there(path)? else { return Ok(None) };
+        let is_busy = matches!(file.try_lock(), Err(TryLockError::WouldBlock));
+        if !is_busy && file.metadata().ok().map(|it| it.ino()) == path.metadata().ok().map(|it| it.ino()) {
+            return Ok(Some(file));
+        } else if is_busy && began.elapsed() > LONGEST_TURN {
+            return Err(Failure::failed(format!(
+                "another command is replacing {}, and may be paused; run this again once it has ended",
+                path.display()
+            )));
+        }
+        drop(file);
+        tokio::time::sleep(Duration::from_millis(5)).await;
     }
 }

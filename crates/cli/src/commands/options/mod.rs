@@ -6,6 +6,7 @@ mod keeping;
 mod names;
 mod origin;
 mod outputs;
+mod receipts;
 mod zarr_output;
 
 pub use input::*;
@@ -14,4 +15,5 @@ pub use keeping::Keeping;
 pub use names::{check_extension, check_folder_name};
 pub use origin::FromJob;
 pub use outputs::{Outputs, Writing, ends, numbers};
+pub use receipts::Claim;
 pub use zarr_output::ZarrOutput;
