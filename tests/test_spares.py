@@ -11,7 +11,6 @@ import xarray as xr
 
 import freewheel
 from lab import wait_until
-from open_bugs import Breach, promised
 from operated_cluster import OperatedCluster
 from support import aquifer, save_system
 from support import freewheel as run_plainly
@@ -281,11 +280,7 @@ def test_a_result_on_a_model_that_workers_made_survives_as_many_machines_as_any(
         assert [cluster.fetched(job) for job in jobs] == before
 
 
-READ = pytest.mark.xfail(raises=Breach, reason="J11: now and then, one read is not enough")
-UNREAD = pytest.mark.xfail(raises=Breach, reason="J11: only a reader can tell which version counts")
-
-
-@pytest.mark.parametrize("is_read", [pytest.param(True, marks=READ), pytest.param(False, marks=UNREAD)])
+@pytest.mark.parametrize("is_read", [True, False])
 def test_a_block_with_two_versions_crosses_though_its_manifest_was_lost(tmp_path, is_read):
     def files(job, block):
         return [*cluster.folder.glob(f"*/data/blobs/{job['snapshot']}-{block}-*")]
@@ -307,5 +302,6 @@ def test_a_block_with_two_versions_crosses_though_its_manifest_was_lost(tmp_path
         cluster.up().json()
         cluster.await_spares([other])
         assert not is_read or cluster.fetched(job) == before
-        with promised():
-            wait_until(lambda: cluster.survives(job).get("site"), "it to cross", 90 if is_read else 10)
+        wait_until(lambda: cluster.survives(job).get("site"), "it to cross", 90)
+        wait_until(lambda: len({path.name for path in files(job, 0)}) == 1, "the other version to be deleted")
+        assert files(job, MANIFEST) and cluster.fetched(job) == before

@@ -40,15 +40,7 @@ impl Gateway {
         };
         let bytes = match fetched {
             Ok(bytes) => bytes,
-            Err(error) => {
-                let manifest = self.manifest_from_names(dataset, &layout).await?.ok_or(error.clone())?;
-                // Only a reader has its hash, and the leads need it to tell a block's versions apart.
-                if error.is_of_a_loss() {
-                    let (handle, bytes) = (self.handle.clone(), Dataset::encode_manifest(&manifest));
-                    tokio::spawn(async move { handle.save(dataset.manifest_blob(), bytes, None).await });
-                }
-                return Ok(manifest);
-            }
+            Err(error) => return self.manifest_from_names(dataset, &layout).await?.ok_or(error),
         };
         dataset.decode_manifest(&bytes).ok_or_else(|| Error::unavailable("a worker gave the wrong manifest"))
     }
@@ -70,19 +62,6 @@ impl Gateway {
             }
         }
         let versions = Vec::from_iter(layout.block_ids().map(|block| hashes.remove(&block).unwrap_or_default()));
-        blocking(move || Ok(choose(&versions, dataset.hash))).await
+        blocking(move || Ok(dataset.manifest_among(&versions, MOST_HASHED))).await
     }
-}
-
-/// The version of each block that makes the manifest with this hash. A takeover may have left others beside it.
-fn choose(versions: &[Vec<Hash>], hash: Hash) -> Option<Manifest> {
-    let choices = versions.iter().fold(1, |count: usize, of_block| count.saturating_mul(of_block.len()));
-    let manifest = |mut choice: usize| {
-        Manifest::from_iter(versions.iter().map(|of_block| {
-            let version = of_block[choice % of_block.len()];
-            choice /= of_block.len();
-            version
-        }))
-    };
-    (0..choices.min(MOST_HASHED / versions.len())).map(manifest).find(|manifest| Hash::of_list(&**manifest) == hash)
 }

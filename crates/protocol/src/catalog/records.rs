@@ -48,6 +48,19 @@ impl Dataset {
     pub fn decode_manifest(self, bytes: &[u8]) -> Option<Manifest> {
         (Hash::of(bytes) == self.hash).then(|| bytes.as_chunks().0.iter().copied().map(Hash).collect())
     }
+
+    /// The version of each block that makes its manifest. A takeover may have left others beside it.
+    pub fn manifest_among(self, versions: &[Vec<Hash>], most_hashed: usize) -> Option<Manifest> {
+        let choices = versions.iter().fold(1, |count: usize, of_block| count.saturating_mul(of_block.len()));
+        let manifest = |mut choice: usize| {
+            Manifest::from_iter(versions.iter().map(|of_block| {
+                let version = of_block[choice % of_block.len()];
+                choice /= of_block.len();
+                version
+            }))
+        };
+        (0..choices.min(most_hashed / versions.len())).map(manifest).find(|it| Hash::of_list(&**it) == self.hash)
+    }
 }
 
 /// A worker that belongs to the cluster, whether or not it is running. It stays until it is drained or forgotten.

@@ -23,6 +23,7 @@ mod numbering;
 mod orders;
 mod ownership;
 mod queue;
+mod refiling;
 mod relocation;
 mod replacement;
 mod requests;
@@ -48,6 +49,7 @@ use drafts::Drafts;
 use expiry::Expiry;
 use ledger::Ledger;
 use queue::Crowding;
+use refiling::Refiling;
 use requests::Waiting;
 use rescue::Rescues;
 use resting::Resting;
@@ -85,6 +87,7 @@ pub(crate) struct Coordinator {
     ledger: Ledger,
     drafts: Drafts,
     archiving: Archiving,
+    refiling: Refiling,
     resting: Resting,
     burials: Burials,
     sites_last_well: BTreeMap<String, LastWell>,
@@ -120,6 +123,7 @@ impl Coordinator {
             ledger,
             drafts: Drafts::default(),
             archiving: Archiving::default(),
+            refiling: Refiling::default(),
             resting: Resting::default(),
             burials: Burials::default(),
             sites_last_well: BTreeMap::new(),
@@ -175,6 +179,7 @@ impl Coordinator {
         self.forget_spent_batches();
         self.sweep_tombstones(now);
         self.archive_old_jobs(now, &sites);
+        self.seek_lost_manifests(now, &sites);
         self.dispel_doubts(directory, post);
         self.wake_models();
         if self.ledger.is_write_due() {

@@ -31,6 +31,7 @@ impl Coordinator {
                 .filter_map(|draft| Some((draft.record.rhs.id, draft.anticipation.as_ref()?.recipe.clone())))
                 .collect(),
             filing: self.archiving.filing.clone(),
+            refiling: self.refiling.orders(),
             doubted: self.ledger.numbering.doubts().iter().map(|doubt| doubt.version).collect(),
             archive_edition: archive.edition,
             cares: self.cares(),

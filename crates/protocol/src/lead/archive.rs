@@ -32,6 +32,7 @@ impl Lead {
         for guess in Vec::from_iter(next_works.filter_map(|work| self.guess_out_of_view(work.run, post))) {
             self.curator.want(now, guess);
         }
+        orders.refiling.keys().for_each(|&dataset| _ = self.curator.want(now, dataset));
         let told = heard.and_then(|heard| heard.archive.as_ref());
         // A list that is ahead of the orders would have a blob deleted which they then have stored again.
         if let Some(archive) = told.filter(|it| it.edition.0 == orders.term && it.edition <= orders.archive_edition) {
@@ -56,6 +57,9 @@ impl Lead {
         for &dataset in &orders.filing {
             self.file_manifest(dataset, orders, post, plan);
         }
+        for (&dataset, _) in orders.refiling.iter().filter(|(_, found)| found.is_none()) {
+            self.storage.names.insert(dataset, self.census.of(dataset).iter().map(|copy| copy.0).collect());
+        }
         let (mut repairs, mut has_seen_all) = (0, true);
         for (dataset, model) in self.curator.in_view() {
             let Some(placement) = self.placements.get(&model).filter(|_| self.have_all_told_of(dataset, post)) else {
@@ -70,6 +74,9 @@ impl Lead {
                     flaws.missing.push(block);
                     flaws.lost.extend(self.is_lost((dataset, block, None), post).then_some(block));
                 }
+            }
+            if placement.blocks() > 0 && flaws.missing.is_empty() && self.care_of(dataset, orders).is_some() {
+                flaws.lacks_its_manifest = self.refile_manifest(dataset, orders, plan);
             }
             repairs += self.hand_over(dataset, Some(model), orders, post, plan, &mut flaws.handover);
             self.curator.record(now, dataset, flaws);
@@ -130,6 +137,18 @@ impl Lead {
             self.storage.filed.insert(dataset);
         }
         Some(())
+    }
+
+    /// Returns whether no copy of it can be read. The coordinator then finds it again.
+    fn refile_manifest(&self, dataset: DatasetId, orders: &Orders, plan: &mut Plan) -> bool {
+        let copies = self.census.versions(dataset, Dataset::MANIFEST);
+        let is_lacking = copies.iter().all(|(_, holder)| self.members.hung.contains(holder));
+        if is_lacking && let Some(Some(manifest)) = orders.refiling.get(&dataset) {
+            for clerk in self.disks(0).complete(BlockId(dataset.0 as u32), std::iter::empty(), self.most_copies) {
+                plan.of(clerk).filings.push((dataset, manifest.clone()));
+            }
+        }
+        is_lacking
     }
 
     /// How many versions of a block are short of copies, and for how many of them another could be asked for.

@@ -81,6 +81,7 @@ pub(super) struct Flaws {
     pub short_of_copies: u32,
     pub missing: Vec<BlockId>,
     pub lost: Vec<BlockId>,
+    pub lacks_its_manifest: bool,
     pub handover: Handover,
 }
 
@@ -276,6 +277,8 @@ impl Curator {
         let are_all_whole = has_a_list && self.unseen.iter().chain(on_their_way).all(|(_, &is_whole)| is_whole);
         storage.short_of_copies += u32::from(!are_all_whole);
         storage.short_of_copies += self.flaws.values().map(|(flaws, _)| flaws.short_of_copies).sum::<u32>();
+        let unfiled = self.flaws.iter().rev().filter(|(_, (flaws, _))| flaws.lacks_its_manifest);
+        storage.unfiled = unfiled.map(|(&dataset, _)| dataset).take(MOST_REPORTED).collect();
         let with_gaps = self.flaws.iter().rev().filter(|(_, (flaws, _))| !flaws.missing.is_empty());
         for (&dataset, (Flaws { missing, lost, .. }, _)) in with_gaps.take(MOST_REPORTED) {
             storage.missing.entry(dataset).or_insert_with(|| missing.clone());

@@ -28,6 +28,8 @@ pub(crate) struct Orders {
     pub recipes: BTreeMap<DatasetId, Bytes>,
     /// Those of them whose manifests are to be stored as blobs, so that they can be archived.
     pub filing: BTreeSet<DatasetId>,
+    /// Archived datasets whose manifests some site has lost. Until one is found again, the leads tell its blocks' names.
+    pub refiling: BTreeMap<DatasetId, Option<Manifest>>,
     /// That of the [`Archive`](super::Archive) which has the live datasets that these orders leave out.
     pub archive_edition: (Term, u64),
     /// The version of each [`Doubt`](crate::Doubt).

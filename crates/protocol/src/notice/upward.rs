@@ -368,5 +368,9 @@ pub(crate) struct Storage {
     pub lost: BTreeSet<(DatasetId, BlockId)>,
     /// Receipts for the manifests that were to be filed.
     pub filed: BTreeSet<DatasetId>,
+    /// Archived datasets of which it has its blocks, but no manifest.
+    pub unfiled: BTreeSet<DatasetId>,
+    /// The blobs that it has of those whose manifests are [sought](super::Orders::refiling).
+    pub names: BTreeMap<DatasetId, BTreeSet<BlobName>>,
     pub short_of_copies: u32,
 }

@@ -61,16 +61,9 @@ impl Auditor {
         [self.names(job.result.expect("it is certified").id), equations.flat_map(|it| self.names(it.id)).collect()]
     }
 
-    /// Whether some disk has each of those, and any filed manifest that is needed to tell two versions of a block apart.
+    /// Whether some disk has each of those.
     pub fn is_whole(&self, job: JobId, world: &World) -> bool {
-        let blobs = self.blobs_of(job).concat();
-        let has_a_rival = |name: &BlobName| {
-            let mut held = world.nodes().flat_map(|node| world[node].disk.synced.keys());
-            held.any(|other| (other.dataset, other.block) == (name.dataset, name.block) && other != name)
-        };
-        let filed = self.filed.iter().filter(|&&it| blobs.iter().any(|name| name.dataset == it && has_a_rival(name)));
-        let mut all = blobs.iter().copied().chain(filed.map(|&dataset| self.manifest_blob(dataset)));
-        all.all(|name| world.nodes().any(|node| has(world)(node, name)))
+        self.blobs_of(job).concat().into_iter().all(|name| world.nodes().any(|node| has(world)(node, name)))
     }
 
     /// Whether a result outlasts more machines than a newer one on another model, which does not outlast two.

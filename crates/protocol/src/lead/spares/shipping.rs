@@ -92,8 +92,14 @@ impl Scene<'_> {
         if !(self.can_count(dataset) && self.recall(dataset, recalls)) {
             return Stock::Unknown;
         }
+        // The version that counts may be on a disk that is silent, and the only one to be seen a takeover's.
+        let care = self.lead.care_of(dataset, self.orders);
+        let placement = care.and_then(|care| self.lead.placements.get(&care.model));
+        let is_in_doubt = self.manifest(dataset).is_none()
+            && placement.is_some_and(|it| it.units.contains_key(&block.into()))
+            && !self.lead.have_all_disks_answered();
         match self.versions(dataset, block)[..] {
-            [name] if self.is_readable(name) => Stock::Has(name),
+            [name] if self.is_readable(name) && !is_in_doubt => Stock::Has(name),
             _ => Stock::None,
         }
     }
