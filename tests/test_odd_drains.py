@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -74,7 +75,6 @@ def test_a_site_of_two_machines_goes_on_working_after_a_drain_has_failed(tmp_pat
         assert site.verifies(site.run("submit", "basin", "--night", 1, "--wait").json())
 
 
-@pytest.mark.xfail(strict=True, raises=Breach, reason="N727: a drain is never called off")
 def test_a_site_of_three_with_one_dead_goes_on_working_after_a_drain_has_failed(tmp_path):
     def count(what):
         return sum(worker[what] for worker in cluster.run("workers").json()["workers"])
@@ -85,9 +85,31 @@ def test_a_site_of_three_with_one_dead_goes_on_working_after_a_drain_has_failed(
         wait_until(lambda: count("alive") == 2, "it to be missed")
         cluster.run("submit", "basin", "--wait").json()
         cluster.run("drain", "worker1", "--patience", 5).json(1)
-        with promised():
-            assert count("draining") == 0
-            cluster.run("submit", "basin", "--night", 1, "--wait").json()
+        assert count("draining") == 0
+        cluster.run("submit", "basin", "--night", 1, "--wait").json()
+
+
+def test_of_three_machines_that_drain_at_once_one_leaves_and_the_others_go_on_working(tmp_path):
+    with OneSite(tmp_path, "abc") as site, ThreadPoolExecutor(3) as threads:
+        job = site.solve()
+        wait_until(lambda: all(worker.blobs(job["snapshot"]) for worker in site.workers), "all to hold something")
+        [*threads.map(lambda it: site.call("POST", "/v1/drain", api=f"https://{it.api}"), site.workers)]
+        wait_until(lambda: any(worker.process.poll() == 0 for worker in site.workers), "one to leave", 90)
+        assert site.verifies(site.run("submit", "basin", "--night", 1, "--wait").json()) and site.verifies(job)
+        assert sum(worker.process.poll() is None for worker in site.workers) == 2
+
+
+def test_a_drain_that_was_put_off_hands_over_what_was_stored_meanwhile(tmp_path):
+    with OneSite(tmp_path, "abc") as site:
+        site.solve()
+        _, leaver, third = site.workers
+        wait_until(leaver.blobs, "it to hold something")
+        third.kill()
+        site.run("drain", leaver.machine, "--patience", 1).json(1)
+        held = leaver.blobs(site.run("submit", "basin", "--night", 1, "--wait").json()["snapshot"])
+        third.start()
+        assert leaver.process.wait(90) == 0
+        assert site.fewest_copies(held, without=[leaver]) == 2
 
 
 def test_a_drain_does_not_give_up_a_worker_whose_folder_was_copied(tmp_path):

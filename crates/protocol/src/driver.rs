@@ -149,6 +149,8 @@ pub enum Input {
     },
     /// Hand over all work and data, and then say [`Output::Drained`].
     Drain,
+    /// Stop draining, unless that is done.
+    Stay,
 }
 
 /// How a worker's processor and disk are serving it. Its lead finds sick machines by these.

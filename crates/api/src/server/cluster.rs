@@ -116,7 +116,7 @@ async fn checkup(
     Ok(Json(freewheel_node::Checkup::of(&gateway.handle, &options, &peers).await.into()))
 }
 
-/// A leaver takes no data, so a site that it can never leave could store nothing until it was restarted.
+/// Such a drain would be put off until the site grows, when nobody expects it any more.
 async fn would_drain_in_vain(gateway: &Gateway) -> bool {
     let (own, roster) = (gateway.handle.config(), timeout(PATIENCE / 2, gateway.handle.roster_nearby()).await);
     let Ok(Ok(roster)) = roster else { return false };
@@ -129,7 +129,7 @@ fn begin_draining(gateway: Arc<Gateway>) -> oneshot::Receiver<freewheel_node::Re
     let (tell, told) = oneshot::channel();
     gateway.was_asked_to_drain.store(true, std::sync::atomic::Ordering::Relaxed);
     tokio::spawn(async move {
-        let outcome = gateway.handle.drain().await;
+        let outcome = gateway.drain.get_or_try_init(|| gateway.handle.drain()).await.copied();
         let is_drained = outcome.is_ok();
         // Whoever was told "still draining" asks again, and would take our exit for a failure. An answer to that ends us.
         if tell.send(outcome).is_err() {

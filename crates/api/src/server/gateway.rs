@@ -91,6 +91,8 @@ pub(crate) struct Gateway {
     pub(super) watches: super::watch::Watches,
     pub(super) head_start: super::anticipation::HeadStart,
     pub(super) drained: Notify,
+    /// All who ask for a drain wait for the same one.
+    pub(super) drain: tokio::sync::OnceCell<()>,
     pub(super) was_asked_to_drain: std::sync::atomic::AtomicBool,
     /// Models, by name and by number. A model may since have been deleted, but its number is never used again.
     pub(super) models: Cache<String, Arc<ModelRecord>>,
@@ -131,6 +133,7 @@ impl Gateway {
             watches: Default::default(),
             head_start: Default::default(),
             drained: Notify::new(),
+            drain: tokio::sync::OnceCell::new(),
             was_asked_to_drain: false.into(),
             models: Cache::new(256),
             offered_layouts: Cache::new(8),

@@ -44,6 +44,8 @@ pub enum Command {
     /// Asks for [`Worker::site_size_and_absences`].
     Attendance(oneshot::Sender<(u32, u32)>),
     Drain,
+    /// Takes back one `Drain`. It goes on if there was another, as on a signal.
+    Stay,
     /// It could not leave when it was released, and so must be released anew.
     DrainAgain,
     Fail(Error),
@@ -118,6 +120,7 @@ pub fn launch(
             alarm: None,
             replies: HashMap::new(),
             requests_made: 0,
+            drains_asked: 0,
             life: life.0,
             commissions: commissions.0,
             chores: chores.0,
@@ -159,6 +162,7 @@ struct Driver {
     alarm: Option<Instant>,
     replies: HashMap<RequestId, oneshot::Sender<Result<Reply, Refusal>>>,
     requests_made: u64,
+    drains_asked: u64,
     life: watch::Sender<Life>,
     commissions: mpsc::Sender<Commission>,
     chores: tokio::sync::watch::Sender<Arc<[Chore]>>,
@@ -294,7 +298,16 @@ impl Driver {
             Command::Collect(finished) => self.collect(finished),
             Command::Look => {}
             Command::Attendance(reply) => _ = reply.send(self.worker.site_size_and_absences()),
-            Command::Drain => self.handle(Input::Drain),
+            Command::Drain => {
+                self.drains_asked += 1;
+                self.handle(Input::Drain);
+            }
+            Command::Stay => {
+                self.drains_asked -= 1;
+                if self.drains_asked == 0 {
+                    self.handle(Input::Stay);
+                }
+            }
             Command::DrainAgain if self.has_failed() => {}
             Command::DrainAgain => {
                 self.life.send_replace(Life::Working);

@@ -273,6 +273,11 @@ impl Handle {
     /// is off the roster. Restarts, restores and the verdict of loss would all wait for a disk that is still on that.
     pub async fn drain(&self) -> Result<()> {
         self.check_for_a_replica_passed_over().await?;
+        let mut life = self.0.life.clone();
+        tokio::select! {
+            _ = life.wait_for(|life| !matches!(life, Life::Working)) => {}
+            () = self.drain_whenever_it_can_be_spared() => {}
+        }
         self.leave(Transaction::forgetting([self.config().id])).await
     }
 

@@ -15,6 +15,7 @@ mod guest;
 mod handle;
 mod huge_pages;
 mod inheritance;
+mod leaving;
 mod limits;
 mod memory;
 mod priming;

@@ -108,6 +108,7 @@ pub(crate) struct Host {
 enum Drain {
     No,
     Asked,
+    PutOff,
     Done,
 }
 
@@ -218,7 +219,12 @@ impl Host {
             }
             Input::Unreached(taker) => _ = self.dock.unreached.insert(taker, now),
             Input::Room(room) => self.room = room,
-            Input::Drain => self.drain = Drain::Asked,
+            Input::Drain => {
+                // A release from an earlier drain does not count.
+                self.holdings.arrivals += u64::from(self.drain == Drain::PutOff);
+                self.drain = Drain::Asked;
+            }
+            Input::Stay if self.drain == Drain::Asked => self.drain = Drain::PutOff,
             _ => return,
         }
         self.changed = true;

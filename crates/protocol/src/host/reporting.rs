@@ -36,7 +36,7 @@ impl Host {
             threads: u16::try_from(self.threads).ok().and_then(NonZero::new).unwrap_or(NonZero::<u16>::MIN),
             room: self.room(),
             shed: self.shed_setups(),
-            draining: self.drain != Drain::No,
+            draining: matches!(self.drain, Drain::Asked | Drain::Done),
             folder_replaced_at: self.folder_replaced_at,
             trouble: self.shelf.trouble(now),
             doubts_its_disk: self.shelf.doubts.are_of_the_whole_disk(),
