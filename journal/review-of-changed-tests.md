@@ -164,7 +164,7 @@ Another independent check read the changes below, from `c0bd6c09` to `95704dc2`,
 | Test or check | Why |
 | --- | --- |
 | `test_stated`, two lost constants | Flags by layer are refused again in Zarr 3. In Zarr 2, and `bottom=-20` in both, they stay [N586](bugs/N586-a-lost-flag-reads-as-false.md). Zarr 2 had dropped out of the test, and is back. Each case must now first show that its files and folders are those of a sound store, byte for byte, so no other failure can hide there |
-| `--disaster`, a filed manifest | Not mended. The excuse is just J11: no disk has the manifest, and a block has a rival version. It must go when that is fixed. A lost manifest still need not be filed again |
+| `--disaster`, a filed manifest | The excuse for J11 has gone with its fix. A lost manifest still need not be filed again |
 | `a_crowd_on_two_slow_machines` | The median raised this seed's limit from 471 s to 584 s after it had failed. The old limit was wrong, since four of eight runs in peace broke it too. The new one is still 1.25 times peace, but judges only one run in the storm, and the run with a delay of 4 ms failed. That was [N693](bugs/N693-a-fence-waits-for-a-lucky-step.md), and has its own test now |
 
 ### As strict, or stricter
@@ -222,4 +222,4 @@ Nobody else has read these.
 | `test_limited_water`, a cliff | **Looser** about the figure in its refusal, which once came out as 7.6e-9 in nine blocks. Any under 1e-7 now passes. Why it varies was not traced |
 | `test_odd_drains`, a former id | Expected to fail, since J8's fix was undone (N730) |
 | `test_passing_over_disks`, a site's only machine | Its disk now hears of the cluster's growth before it hangs, as in the tests beside it. Once it hung with only its first version, and a deletion waited for it. By reading, that is the open rest of J88 |
-| `test_spares`, a lost manifest | **Weaker.** The case that is read is expected to fail now and then (J11) |
+| `test_spares`, a lost manifest | Both cases must pass, and the other version must go. The unread one waits 90 s like the other, where it waited 10 s to fail |

@@ -1,6 +1,6 @@
 # J11 A block with two versions and no manifest never crosses
 
-Status: open
+Status: fixed
 
 Found by: an independent reading of the journal and the manual.
 
@@ -10,8 +10,10 @@ Tests: `tests/test_spares.py::test_a_block_with_two_versions_crosses_though_its_
 
 **Cause.** Only the job's record has the hash that tells the versions apart, and neither leads nor the archive's index have that.
 
-**Fixed in part.** A worker that has rebuilt a lost manifest for a reader files it again, and the result then crosses.
+**Fix.** A lead reports each archived dataset of which it has the blocks and no manifest. The coordinator reads the job's record, asks all leads for the names of the blocks that they see, and finds the choice with the record's hash. The leads file that. Nothing stored has changed.
 
-**What is left.** A result that nobody reads. Shipping both versions would break the rule that a site can trust what it has of another's. The index would have to store a hash for each dataset.
+Until then a site ships none of its own blocks of that dataset while one of its disks is silent, since the only version in sight may be the wrong one.
 
-**A read does not always mend it.** In one run of the whole suite, a result that was read just after a restart had not crossed 90 s later. That is not traced, and the test's case is marked, not strictly.
+**What failed.** Readers filed the manifest that they had rebuilt. That left out unread results, and now and then one that was read. It is deleted.
+
+**Cost.** The coordinator tries at most a million hashes for one dataset. With 1,000 blocks, that is ten which have a second version. Such versions are deleted soon after archiving.
