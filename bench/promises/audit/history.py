@@ -4,7 +4,7 @@ import math
 import re
 from collections import defaultdict
 
-NOT_OF_THE_RECORD = {"name", "observed", "out", "wall_s", "time", "budget", "warning", "column", "shortfall"}
+NOT_OF_THE_RECORD = {"name", "observed", "out", "wall_s", "time", "budget", "warning", "column", "shortfall", "refusal"}
 NOT_OF_THE_RECORD |= {"objective", "values", "forward", "survives", "step", "scenario"}
 """What commands add to a job's record when they print it."""
 MEMBER = re.compile(r"series-(\d+)-\d+-member-(\d+)")
