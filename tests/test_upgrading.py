@@ -10,7 +10,6 @@ from blake3 import blake3
 
 from lab import wait_until
 from lab.build import ROOT
-from open_bugs import Breach, promised
 from operated_cluster import OperatedCluster, contents
 from stored_cluster import OVER_THE_WELL, SCENARIOS, SIZE, STEPS, put_back
 from support import aquifer, relative_residual, save_system
@@ -257,17 +256,39 @@ def test_a_folder_with_no_room_for_a_new_label_is_served_and_gets_one_later(clus
     wait_until(lambda: all(json.loads(label.read_text())["format"] > 8 for label in labels), "the new labels")
 
 
-@pytest.mark.xfail(strict=True, raises=Breach, reason="N731: it is taken on trust")
 def test_an_amplification_that_format_7_recorded_is_proved_again(cluster):
     def amplification():
         cluster.up().json()
-        return cluster.run("submit", model["name"], "--max-error", 1e-3, "--wait").json()["amplification"]["factor"]
+        return cluster.run("submit", model["name"], "--max-error", 1e-3, "--wait").json()["amplification"]
 
     model = put_back(cluster, FORMAT_7)["models"][0]
     true, key = amplification(), f"catalog/model/{model['id']:020}"
-    false = json.loads(cluster.records()[key])["amplification"] | {"factor": true / 1e3}
+    false = true | {"factor": true["factor"] / 1e3}
     put_back(cluster, FORMAT_7)
     cluster.put(key, json.dumps(json.loads(cluster.records()[key]) | {"amplification": false}))
-    found = amplification()
-    with promised():
-        assert found > true / 10
+    assert amplification()["factor"] > true["factor"] / 10
+
+
+def test_an_earlier_result_keeps_its_witness_once_its_model_is_proved_again(cluster, tmp_path):
+    def solve():
+        return cluster.run("submit", "basin", "--max-error", 1e-3, "--wait").json()["id"]
+
+    def witness(job):
+        cluster.run("fetch", job, "--witness", "--out", tmp_path / "witness.npy").json()
+        return (tmp_path / "witness.npy").read_bytes()
+
+    cluster.up().json()
+    model = cluster.run("load", "basin:side=16", "--name", "basin", "--blocks", 4).json()["id"]
+    key, jobs = f"catalog/model/{model:020}", [solve(), solve()]
+    before, shown = [witness(job) for job in jobs], cluster.ask("GET", f"/v1/models/{model}")["amplification"]
+    cluster.stop(*cluster.workers)
+    record = json.loads(cluster.records()[key])
+    record |= {name: record.pop(f"trusted_{name}") for name in ("amplification", "witness")}
+    cluster.put(key, json.dumps(record))
+    cluster.up().json()
+    assert cluster.ask("GET", f"/v1/models/{model}")["amplification"] == shown
+    assert [witness(job) for job in jobs] == before
+    assert witness(solve())
+    assert json.loads(cluster.records()[key])["trusted_witness"] not in (None, record["witness"])
+    assert [witness(job) for job in jobs] == before
+    assert all(cluster.run("verify", job).json()["verified"] for job in jobs)

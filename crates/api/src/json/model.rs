@@ -158,7 +158,7 @@ impl From<&ModelRecord> for Model {
             gallery: record.gallery.as_ref().map(ToString::to_string),
             matrix_hash: record.rows.hash,
             rhs_hash: record.rhs.hash,
-            amplification: record.amplification.map(Into::into),
+            amplification: record.last_amplification().map(Into::into),
             derivation: record.derivation.as_deref().cloned(),
             face_rule: record.face_rule,
             has_tiles: record.has_tiles,

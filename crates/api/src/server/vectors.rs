@@ -37,7 +37,7 @@ async fn vector(State(gateway): Worker, Path(id): Path<u64>, Query(which): Query
     let chosen = match (which.witness, job.witness) {
         (Some(true), Some(tailored)) => tailored,
         (Some(true), None) => {
-            job.proof(&*gateway.model(&job.model.to_string()).await?).1.ok_or(Error::not_found(NO_WITNESS))?
+            job.witness_of_matrix(&*gateway.model(&job.model.to_string()).await?).ok_or(Error::not_found(NO_WITNESS))?
         }
         _ => choose(&job, which)?,
     };

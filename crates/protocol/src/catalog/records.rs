@@ -112,9 +112,17 @@ pub struct ModelRecord {
     /// Kept only so that other right-hand sides can be generated. The solver never sees it.
     pub gallery: Option<Gallery>,
     /// Proved for the first job that asked for a bound on the error, and kept for all later ones.
+    #[serde(rename = "trusted_amplification")]
     pub amplification: Option<Amplification>,
     /// The vector that proved it, if one was needed. Neither is ever replaced, since bounds that were told rest on them.
+    #[serde(rename = "trusted_witness")]
     pub witness: Option<Dataset>,
+    /// As recorded up to format 10. No new bound rests on it: until format 8 a job could pass off another matrix's.
+    #[serde(rename = "amplification")]
+    pub early_amplification: Option<Arc<Amplification>>,
+    /// Its witness, which is kept for the results that rest on it.
+    #[serde(rename = "witness")]
+    pub early_witness: Option<Dataset>,
     /// Absent if a user loaded it.
     #[serde(default)]
     pub derivation: Option<Arc<Derivation>>,
@@ -161,7 +169,12 @@ impl ModelRecord {
     }
 
     pub fn datasets(&self) -> impl Iterator<Item = Dataset> + use<> {
-        [self.rows, self.rhs].into_iter().chain(self.witness)
+        [self.rows, self.rhs].into_iter().chain(self.witness).chain(self.early_witness)
+    }
+
+    /// The latest that is on record, to be shown.
+    pub fn last_amplification(&self) -> Option<Amplification> {
+        self.amplification.or(self.early_amplification.as_deref().copied())
     }
 }
 
@@ -481,8 +494,16 @@ impl JobRecord {
     }
 
     /// The amplification of its matrix, and the witness of that.
-    pub fn proof(&self, model: &ModelRecord) -> (Option<Amplification>, Option<Dataset>) {
+    pub(crate) fn proof(&self, model: &ModelRecord) -> (Option<Amplification>, Option<Dataset>) {
         self.own_matrix.as_ref().map_or((model.amplification, model.witness), |own| (own.amplification, own.witness))
+    }
+
+    /// The witness on which its bound rests, unless one was tailored to it.
+    pub fn witness_of_matrix(&self, model: &ModelRecord) -> Option<Dataset> {
+        let (proved, witness) = self.proof(model);
+        let used = self.certificate.and_then(|it| it.criterion.amplification).or(proved);
+        let is_early = self.own_matrix.is_none() && (proved.is_none() || used != proved);
+        model.early_witness.filter(|_| is_early).or(witness)
     }
 
     /// The datasets that must be kept for this job's sake, each with the model by whose layout it is stored.

@@ -88,7 +88,7 @@ impl Cares {
         let is_irreplaceable = was_sent || rank < Rank::Input;
         for dataset in model.datasets() {
             // The bounds that a witness has proved stay true without it.
-            let (is_rows, is_missed) = (dataset == model.rows, Some(dataset) != model.witness);
+            let (is_rows, is_missed) = (dataset == model.rows, [model.rows, model.rhs].contains(&dataset));
             self.add(dataset.id, Care { model: model.id, rank, is_irreplaceable, is_rows, is_missed });
         }
     }

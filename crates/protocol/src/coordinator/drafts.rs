@@ -171,6 +171,8 @@ impl Coordinator {
                 gallery,
                 amplification: None,
                 witness: None,
+                early_amplification: None,
+                early_witness: None,
                 derivation,
                 face_rule: FaceRule::Capped,
                 has_tiles: true,
