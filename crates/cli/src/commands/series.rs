@@ -98,7 +98,7 @@ impl Series {
         let from_job = if let Some(FromJob::Number(job)) = self.from_job { Some(job) } else { None };
         let (usual, from_last) = (Submission { from_job, ..usual }, matches!(self.from_job, Some(FromJob::Last)));
         let run = client.open_series(usual, from_last, &series, self.keeping.afterwards(self.here)).await?;
-        self.keeping.check_may_write(run.names().into_iter().map(|name| (name, None)))?;
+        self.keeping.check_may_write(run.names().map(|name| (name, None)))?;
         run.warning.iter().for_each(display::warn);
         if let Some(origin) = run.origin.as_ref().filter(|origin| !origin.certified) {
             let why = origin.message.as_ref().map(|why| format!(": {why}")).unwrap_or_default();
