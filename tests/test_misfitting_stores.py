@@ -1,5 +1,7 @@
 """Values are never put in other cells, or at other times, than their store meant."""
 
+import json
+
 import numpy as np
 import pytest
 import rasterio
@@ -80,3 +82,28 @@ def test_so_are_heads_to_start_from(connected, tmp_path):
     store, start = write(model, tmp_path / "days.zarr"), write(heads, tmp_path / "heads.zarr")
     with pytest.raises(BadInput, match="another map projection"):
         layered.simulate(store, connected, name=tmp_path.name, start=start)
+
+
+@pytest.mark.parametrize("door", ["simulate", "send", "steps", "scenarios"])
+def test_so_is_a_job_as_the_state_before_a_step_but_not_as_a_guess(connected, tmp_path, door):
+    def solved(code):
+        name = f"zone-{door}-{code}"
+        connected._run("load", write(valley().assign_attrs(crs=f"EPSG:{code}"), tmp_path / f"{code}.zarr"), name=name)
+        return connected._run("submit", name, wait=True)["id"]
+
+    def start(job):
+        if door in ("simulate", "send"):
+            return connected._run("simulate", days, name=f"days-{door}", from_job=job, send=door == "send")
+        return connected._run("series", model, file, from_job=job)
+
+    alike, other, _ = solved(25832), solved(32633), solved(32632)
+    days = write(through([1.0, 2.0], valley()).assign_attrs(crs="EPSG:32632"), tmp_path / "days.zarr")
+    model, file = f"zone-{door}-32632", tmp_path / "series.json"
+    assert connected._run("submit", model, from_job=other, wait=True)["certified"]
+    file.write_text(json.dumps({"storage": [{"capacity": 2}], "steps": [{"duration": 30}]}))
+    if door == "scenarios":
+        file.write_text(json.dumps({"scenarios": [{"name": "same"}]}))
+        connected._run("simulate", days, name=(model := "days-of-scenarios"))
+    with pytest.raises(BadInput, match="another map projection"):
+        start(other)
+    assert start(alike)["certified"]

@@ -110,24 +110,40 @@ def test_a_simulation_is_not_refused_its_own_files(cluster, to_folder, tmp_path)
 
 
 @pytest.fixture
-def paced_in_format_9(to_folder, tmp_path):
+def signed_in_format_9(request, to_folder, tmp_path):
     """Leaves each step's last receipt, which has the pace, with only the fields of format 9."""
-    to_folder(WHOLE, 3, "--discard", "--priority", "high").json()
+    pace = getattr(request, "param", ["--priority", "high"])
+    to_folder(WHOLE, 3, "--discard", *pace).json()
     file = tmp_path / "heads" / ".freewheel-receipts"
     receipts = [json.loads(line) for line in file.read_text().split()]
     old = {it["job"]: {key: it[key] for key in ("job", "content", "file")} for it in receipts}
     assert all(it["content"] != receipts[0]["content"] for it in old.values())
     file.write_text("\n".join(map(json.dumps, old.values())))
-    to_folder(WHOLE, 5, "--discard", "--priority", "high").json()
+    return pace
+
+
+@pytest.fixture
+def paced_in_format_9(signed_in_format_9, to_folder):
+    to_folder(WHOLE, 5, "--discard", *signed_in_format_9).json()
 
 
 def test_old_receipts_with_a_pace_guard_their_files(paced_in_format_9, to_folder):
     assert "is from another simulation" in refusal(to_folder(with_rain(0, 1.0), 2, called="wet").json(BAD_INPUT))
 
 
-@pytest.mark.xfail(raises=Breach, strict=True, reason="N719: what format 9 wrote is known only at its own pace")
+@pytest.mark.parametrize("signed_in_format_9", [["--priority", "high"], ["--time-limit", 3600]], indirect=True)
 def test_old_receipts_with_a_pace_count_at_another(paced_in_format_9, to_folder):
-    run = to_folder(WHOLE, 6, "--discard", "--priority", "low")
+    assert len(ids(to_folder(WHOLE, 6, "--discard", "--priority", "low"))) == 2
+    assert len(ids(to_folder(WHOLE, 7, "--discard"))) == 2
+    assert "is from another simulation" in refusal(to_folder(with_rain(0, 1.0), 2, called="wet").json(BAD_INPUT))
+
+
+@pytest.mark.xfail(raises=Breach, strict=True, reason="N719: the time limit of format 9 is on no record any more")
+@pytest.mark.parametrize("signed_in_format_9", [["--time-limit", 3600]], indirect=True)
+def test_old_receipts_count_once_their_time_limit_is_forgotten(signed_in_format_9, cluster, name, to_folder, tmp_path):
+    store = write(WHOLE.isel(time=slice(4)), tmp_path / "days.zarr")
+    cluster.run("simulate", store, "--name", f"{name}-days").json()
+    run = to_folder(WHOLE, 5, "--discard")
     with promised():
         assert run.status == 0
 

@@ -14,4 +14,4 @@ Tests: `tests/test_misfitting_stores.py::test_a_night_in_another_zone_is_refused
 
 The model's are recorded when it is loaded. A first form read its store for each night, so an independent test found nights that waited a minute for an object store that was down, and true ones refused once the store was written over.
 
-**A limit.** A model of format 9 or earlier has no such record, and its nights' zones are not compared. Nor is the zone of a `--from-job`.
+**A limit.** A model of format 9 or earlier has no such record, and its nights' zones are not compared.

@@ -72,6 +72,7 @@ pub use history::History;
 pub use intake::{Intake, Night};
 pub use inventory::{Contents, Inventory, Seals};
 pub use location::{OwnersOf, Places, Rights, is_at_object_store, keep_stores_apart_from, use_s3_endpoint};
+pub use map_origin::check_map_origins;
 pub use memory::{limit_memory, memory_limit};
 pub use partial::declare_partial;
 pub use pulse::{Occupation, Occupied, Pulse};

@@ -26,13 +26,16 @@ const TOLERANCE: f64 = 0.1;
 
 /// `own` are the model's.
 pub(crate) fn check(store: &Store, own: &[MapOrigin]) -> Result<()> {
-    let given = all(store);
+    check_map_origins(&store.folder.location.name, &all(store), own)
+}
+
+/// Refuses what has this name if its origins contradict the model's `own`.
+pub fn check_map_origins(name: &str, given: &[MapOrigin], own: &[MapOrigin]) -> Result<()> {
     if given.is_empty() || own.is_empty() || own.iter().any(|own| given.iter().any(|it| agree(it, own))) {
         return Ok(());
     }
     Err(invalid!(
-        "{} is on another map projection than the model: it is centred on {}, and the model on {}. Reproject it",
-        store.folder.location.name,
+        "{name} is on another map projection than the model: it is centred on {}, and the model on {}. Reproject it",
         in_words(&given[0]),
         in_words(&own[0])
     ))

@@ -78,6 +78,10 @@ impl Client {
         self.ask(Call::get("/v1/simulations")).await
     }
 
+    pub async fn simulation_of(&self, model: u64) -> Result<Simulation> {
+        self.ask(Call::get(format!("/v1/simulations/{model}"))).await
+    }
+
     pub async fn cancel_simulation(&self, model: &str) -> Result<Simulation> {
         let cancel = Call::new(Method::POST, format!("/v1/simulations/{}/cancel", escaped(model)));
         self.ask(cancel.query(self.follows().await?)).await
@@ -201,7 +205,7 @@ impl Client {
     /// Whether the model's simulation has an account of the store as that was loaded, and not of a revision. That of one which has
     /// failed may be partial.
     async fn has_surveyed(&self, model: &Model, layout: &Layout) -> Result<bool> {
-        match self.ask::<Simulation>(Call::get(format!("/v1/simulations/{}", model.id))).await {
+        match self.simulation_of(model.id).await {
             Err(Error { kind: ErrorKind::NotFound, .. }) => Ok(false),
             found => found.map(|it| {
                 it.state != SimulationState::Failed && it.store_hash == layout.origin.as_ref().map(hash_of_files)

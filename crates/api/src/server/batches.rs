@@ -52,7 +52,10 @@ async fn start_batch(
     let from_job = plan.each.from_job;
     let catalog = gateway
         .read_together(plan.steps.map(|_| keys::MODELS.into()).into_iter().chain([keys::SERIES.into()]).collect());
-    let (catalog, ()) = tokio::try_join!(catalog, gateway.check_start(&client, from_job, &model))?;
+    let (catalog, ()) = tokio::try_join!(
+        catalog,
+        gateway.check_start(&client, from_job, &model, plan.has_steps() || plan.steps.is_some())
+    )?;
     let others = || catalog.series.values().filter(|series| series.spec.model == model.id);
     // The model's simulation knows how its store has grown, or been mended.
     let simulated = simulations_of_twins(&catalog, &model).into_iter().filter(|it| Some(it.spec.length) == plan.steps);

@@ -177,11 +177,12 @@ async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Subm
         }
         submission.model = model.id.to_string();
     }
+    let is_step = submission.step.is_some() || submission.time_step.is_some();
     let has_uploads = submission.rhs.is_some() || submission.x0.is_some();
     // Usually the name still means what it did, and the only trips between sites are the commit's own.
     if let Some(model) = gateway.recent_model(&submission.model).await
         && let Ok(spec) = spec(&gateway, submission.clone(), &model).await
-        && gateway.check_start(&client, submission.from_job, &model).await.is_ok()
+        && gateway.check_start(&client, submission.from_job, &model, is_step).await.is_ok()
     {
         let spec = JobSpec { is_by_name: submission.model == model.name, ..spec };
         match gateway.change(&client, Request::Submit(spec)).await {
@@ -202,7 +203,7 @@ async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Subm
         }
     }
     let model = gateway.model(&submission.model).await?;
-    gateway.check_start(&client, submission.from_job, &model).await?;
+    gateway.check_start(&client, submission.from_job, &model, is_step).await?;
     let mut spec = spec(&gateway, submission, &model).await?;
     match (gateway.change(&client, Request::Submit(spec.clone())).await, &mut spec.guess) {
         (Ok(Reply::Job(job)), _) => return Ok(Job::from(&*job)),

@@ -78,6 +78,9 @@ async fn start(
         return Err(Origin::misfit().into());
     }
     client.pin_heads(&mut plan, &layout).await?;
+    if let Some(job) = plan.each.from_job {
+        gateway.check_projection(job, &model).await?;
+    }
     let from_job = gateway.start_in_own_blocks(&plan, &layout, old).await?;
 
     let earlier = old.and_then(|old| Some((old, Simulation::of(old, &model).ok()?.plan)));

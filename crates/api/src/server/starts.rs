@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use freewheel_layered::check_map_origins;
 use freewheel_protocol::{JobId, ModelId, ModelRecord, keys};
 
 use super::Gateway;
@@ -12,12 +13,21 @@ use crate::{Client, Error, ErrorKind, Result};
 
 impl Gateway {
     /// Whatever else is wrong with that job is for the coordinator to say, which also knows a repeat and a spare guess.
-    pub(super) async fn check_start(&self, client: &Client, job: Option<u64>, model: &ModelRecord) -> Result<()> {
+    pub(super) async fn check_start(
+        &self,
+        client: &Client,
+        job: Option<u64>,
+        model: &ModelRecord,
+        is_past: bool,
+    ) -> Result<()> {
         let Some(job) = job else { return Ok(()) };
         let Some(other) = self.model_of_job(job).await?.filter(|other| other.id != model.id) else {
             return Ok(());
         };
         let sources = (self.source_of(&other).await?, self.source_of(model).await?);
+        if is_past {
+            self.check_projection(job, model).await?;
+        }
         if sources.0 == sources.1 || self.numbered_alike.contains_key(&sources) {
             return Ok(());
         }
@@ -37,6 +47,19 @@ impl Gateway {
             )));
         }
         self.numbered_alike.insert(sources, ());
+        Ok(())
+    }
+
+    /// The same `y` and `x` mean other places in another zone. That would do for a guess, but not for the state before a step.
+    pub(super) async fn check_projection(&self, job: u64, model: &ModelRecord) -> Result<()> {
+        let Some(other) = self.model_of_job(job).await? else { return Ok(()) };
+        let (theirs, own) = (self.source_of(&other).await?, self.source_of(model).await?);
+        if theirs != own
+            && let Some(theirs) = unless_deleted(self.units_of(theirs).await)?.flatten()
+            && let Some(own) = unless_deleted(self.units_of(own).await)?.flatten()
+        {
+            check_map_origins(&format!("the result of job {job}"), &theirs.map_origins, &own.map_origins)?;
+        }
         Ok(())
     }
 

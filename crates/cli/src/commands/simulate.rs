@@ -8,6 +8,7 @@ use freewheel_api::{
 };
 use freewheel_layered::results::{Timetable, When};
 use freewheel_model::{Hash, Layout, Origin};
+use freewheel_protocol::Priority;
 use serde::Serialize;
 use serde_json::json;
 
@@ -181,16 +182,25 @@ impl Simulate {
         let (mut heard, known) = (Vec::new(), RefCell::new(vec![KnownAs::Unknown; times.len().max(1)]));
         // What is written is known by its plan, which up to format 9 included its pace.
         let (mut plan, as_given) = (plan.without_pace(), plan);
+        let mut former = vec![as_given.clone(), plan.clone()];
+        if !self.here && (destination.is_some() || self.keeping.may_guard()) {
+            former.extend(client.simulation_of(prepared.first.id).await.ok().map(|it| it.plan));
+        }
+        let former = Vec::from_iter(former.iter().flat_map(|it| at_each_priority(&plan, &it.each)));
         if let Some(store) = &destination {
             let check =
                 |plan: &Plan| client.check_store(&prepared, store, time_slot(&prepared, plan, &timetable, 0, &[]));
-            match check(&plan).await {
-                Err(error) if !error.is_passing() && json!(plan) != json!(as_given) => {
-                    check(&as_given).await?;
-                    plan = as_given.clone();
+            let mut outcome = check(&plan).await;
+            for paced in &former {
+                if outcome.as_ref().is_err_and(|error| !error.is_passing()) {
+                    match check(paced).await {
+                        Ok(()) => (plan, outcome) = (paced.clone(), Ok(())),
+                        Err(error) if error.is_passing() => outcome = Err(error),
+                        Err(_) => {}
+                    }
                 }
-                outcome => outcome?,
             }
+            outcome?;
         }
         let first = prepared.layout.origin.as_ref();
         let identity = |data: Hash| Hash::of(json!([data, prepared.plan.stores]).to_string().as_bytes());
@@ -202,6 +212,7 @@ impl Simulate {
             let so_far = so_far.get(step).map_or(as_it_is, |&data| Hash::of_list(&[data, options]));
             Some(Claim { simulation, inputs: [as_it_is, so_far] })
         };
+        self.keeping.adopt(&Vec::from_iter(former.iter().map(|it| content(first, it))), content(first, &plan))?;
         self.keeping.check_may_write(kept.iter().map(|&step| (step.to_string(), claim(step))))?;
         // The second claims the receipts that format 9 wrote at this pace.
         let mut contents = vec![content(first, &plan), content(first, &as_given)];
@@ -305,6 +316,13 @@ impl Simulate {
         }
         Ok(exit)
     }
+}
+
+/// The plan with the time limit and the status share of `pace`.
+fn at_each_priority(plan: &Plan, pace: &json::Submission) -> impl Iterator<Item = Plan> {
+    let json::Submission { time_limit_s, status_share, .. } = *pace;
+    let each = move |priority| json::Submission { priority, time_limit_s, status_share, ..plan.each.clone() };
+    Priority::ALL.map(Some).into_iter().chain([None]).map(move |priority| Plan { each: each(priority), ..plan.clone() })
 }
 
 /// Of all that a simulation's heads follow from. The hash of a step's own heads is lost with its job.

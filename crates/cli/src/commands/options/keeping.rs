@@ -2,7 +2,7 @@
 
 use std::{
     cell::RefCell,
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::{File, TryLockError},
     io::{ErrorKind, Seek},
     os::unix::fs::MetadataExt,
@@ -111,6 +111,17 @@ impl Keeping {
             let is_intact = |&file: &Hash| File::open(path).and_then(Hash::of_stream).is_ok_and(|it| it == file);
             files.get(&(job, content)).is_some_and(is_intact)
         }
+    }
+
+    /// Signs anew, for `content`, the files that format 9 or an earlier one signed for any of `former`.
+    pub fn adopt(&self, former: &[Hash], content: Hash) -> Result<()> {
+        let (Some(path), receipts) = (self.receipts(), self.read_receipts()) else { return Ok(()) };
+        let is_old = |it: &Receipt| it.discarded_by.is_none() && !it.is_kept;
+        let is_last_old = BTreeMap::from_iter(receipts.iter().map(|it| (it.file, is_old(it))));
+        let signed = BTreeSet::from_iter(receipts.iter().filter(|it| it.content == content).map(|it| it.job));
+        let is_due = |it: &Receipt| former.contains(&it.content) && is_last_old[&it.file] && !signed.contains(&it.job);
+        let anew = receipts.into_iter().filter(is_due).map(|it| Receipt { content, ..it });
+        Receipt::add_all(anew, &path).trying_to(format_args!("write {}", path.display()))
     }
 
     /// Whether the folder has, or is to get, files that are not to be written over.
