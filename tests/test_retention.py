@@ -329,3 +329,18 @@ def test_a_job_that_ends_before_a_slow_etcd_has_its_first_record_replaces_the_la
                     time.sleep(0.1)
             wait_until(lambda: not is_there(operated, before), "the night before to go")
             before = tonight.result().json()["id"]
+
+
+def test_steps_do_not_replace_the_discarded_ones_that_they_go_on_from(cluster, basin, tmp_path):
+    def steps(start, *names):
+        members = [{"name": it, "duration": 30, "edits": [{"row": 4, "column": 7, "add": -500}]} for it in names]
+        plan = saved(tmp_path / "plan.json", {"storage": [{"capacity": 50}], "steps": members})
+        return cluster.run("series", basin, plan, "--from-job", start, "--out", tmp_path / "heads", "--discard")
+
+    # Each night's forecast does replace the last.
+    for night in (1, 2):
+        last = steps(cluster.run("submit", basin, "--night", night, "--wait").json()["id"], *"abc").json()["id"]
+    before = {path: path.read_bytes() for path in tmp_path.glob("heads/*.npy")}
+    assert "the only copy" in steps(last, *"ab").json(BAD_INPUT)["error"]["message"]
+    assert steps(last, *"def").json()["id"] == steps(last, *"def").json()["id"]
+    assert len(before) == 3 and all(path.read_bytes() == heads for path, heads in before.items())

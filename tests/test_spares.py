@@ -305,3 +305,32 @@ def test_a_block_with_two_versions_crosses_though_its_manifest_was_lost(tmp_path
         wait_until(lambda: cluster.survives(job).get("site"), "it to cross", 90)
         wait_until(lambda: len({path.name for path in files(job, 0)}) == 1, "the other version to be deleted")
         assert files(job, MANIFEST) and cluster.fetched(job) == before
+
+
+def test_no_other_version_crosses_while_the_right_one_is_on_a_silent_disk(tmp_path):
+    def files(job, block, name="*"):
+        return [*cluster.folder.glob(f"{name}/data/blobs/{job['snapshot']}-{block}-*")]
+
+    def is_in_etcd():
+        return any("manifest" in key and key.endswith(str(job["snapshot"])) for key in cluster.records())
+
+    with Sites(tmp_path, "--sites=2", "--workers=6") as cluster:
+        cluster.restart(lambda _: {"off-site-mbit": 0})
+        cluster.run("load", "basin:side=30", "--blocks", 1).json()
+        other, job, *_ = [cluster.run("submit", "basin", "--night", night, "--wait").json() for night in range(9)]
+        wait_until(lambda: not is_in_etcd(), "its manifest to be filed")
+        before = cluster.fetched(job)
+        cluster.stop(*cluster.workers)
+        silent, misled, *_ = sorted(cluster.holders(job["snapshot"])[0])
+        for path in {*files(job, MANIFEST), *files(job, 0)} - {*files(job, 0, silent)}:
+            path.unlink()
+        rival = files(other, 0)[0]
+        shutil.copy(rival, cluster.data(misled) / "blobs" / f"{job['snapshot']}-{rival.name.split('-', 1)[1]}")
+        for name in set(cluster.workers) - {silent}:
+            cluster.start(name)
+        cluster.await_spares([other])
+        assert not cluster.survives(job).get("site")
+        cluster.up().json()
+        cluster.await_spares([job])
+        cluster.destroy(cluster.at(cluster.site_of(silent)))
+        assert cluster.fetched(job) == before

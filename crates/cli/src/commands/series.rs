@@ -99,6 +99,9 @@ impl Series {
         let (usual, from_last) = (Submission { from_job, ..usual }, matches!(self.from_job, Some(FromJob::Last)));
         let run = client.open_series(usual, from_last, &series, self.keeping.afterwards(self.here)).await?;
         self.keeping.check_may_write(run.names().map(|name| (name, None)))?;
+        if let Some(origin) = &run.origin {
+            self.keeping.check_spares_the_past(run.names(), origin.id, vector_hash(origin))?;
+        }
         run.warning.iter().for_each(display::warn);
         if let Some(origin) = run.origin.as_ref().filter(|origin| !origin.certified) {
             let why = origin.message.as_ref().map(|why| format!(": {why}")).unwrap_or_default();

@@ -154,6 +154,28 @@ impl Keeping {
         Ok(())
     }
 
+    /// Refuses to write under these names if that would replace a discarded step which led to this job's heads.
+    pub fn check_spares_the_past(&self, names: impl Iterator<Item = String>, job: u64, content: Hash) -> Result<()> {
+        let mut receipts = self.read_receipts();
+        receipts.retain(|it| !it.is_kept);
+        if !receipts.iter().any(|it| (it.job, it.content) == (job, content)) {
+            return Ok(());
+        }
+        let writers = BTreeMap::from_iter(receipts.iter().map(|it| (it.file, it.job)));
+        for path in names.filter_map(|name| self.file(&name)).filter(|it| it.is_file()) {
+            let file =
+                File::open(&path).and_then(Hash::of_stream).trying_to(format_args!("read {}", path.display()))?;
+            if writers.get(&file).is_some_and(|&writer| writer < job) {
+                return Err(Failure::bad_input(format!(
+                    "{} is the only copy of a step before job {job}, so it is not written over; give these steps other \
+                     names, or another folder",
+                    path.display()
+                )));
+            }
+        }
+        Ok(())
+    }
+
     fn read_receipts(&self) -> Vec<Receipt> {
         self.receipts().map(|path| Receipt::read_from(&path, &mut 0)).unwrap_or_default()
     }
