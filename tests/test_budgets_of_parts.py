@@ -127,3 +127,18 @@ def test_a_pond_closes_its_budget_whatever_holds_it(tmp_path, blocks, holder, le
     guess[:, 13:] += 6
     found = freewheel.solve(store, blocks=blocks, x0=guess.ravel(), time_limit_s=LIMIT).x
     assert found.reshape(SIDE, SIDE, 2)[5, 18, 1] == pytest.approx(1500 + level, abs=5e-3)
+
+
+@pytest.mark.xfail(strict=True, reason="N739: it stays at its guess")
+def test_a_pond_that_only_roots_hold_closes_its_budget(tmp_path):
+    model = plain(width=1000.0, convertible=True, k=50.0, **STIFF)
+    ridge, rain = where(model, 200.0, columns=12, otherwise=0), where(model, 1e-3, columns=slice(12), otherwise=0)
+    model = model.assign(top=model.top + ridge, bottom=model.bottom + ridge, recharge=rain)
+    model = model.assign(evapotranspiration_surface=8.0, evapotranspiration_depth=10.0)
+    model["evapotranspiration_rate"] = where(model, 1e-8, 20, 20)
+    store = write(Frame(1500.0).of(wells(model, (5, 18, 2, 0.002))), tmp_path / "m.zarr")
+    guess = freewheel.solve(store, time_limit_s=LIMIT).x.reshape(SIDE, SIDE, 2).copy()
+    guess[:, 13:] = 1506
+    for blocks in 1, 4:
+        found = freewheel.solve(store, blocks=blocks, x0=guess.ravel(), time_limit_s=LIMIT).x
+        assert found.reshape(SIDE, SIDE, 2)[20, 20, 0] == pytest.approx(1500, abs=5e-3)

@@ -75,7 +75,7 @@ def test_water_that_nothing_holds_has_no_derivatives_and_its_head_no_gradient():
     found = sensitivity.gradient(model, heads=head_at(350)).squeeze()
     assert (found["recharge"][1:4] > 0).all() and np.isnan(found["k"][9])
     np.testing.assert_allclose(found[["k", "pumping"]].isel(x=[4, 5, 6, 7, 8, 10, 11]).to_array(), 0, atol=1e-9)
-    np.testing.assert_allclose(found["recharge"][[4, 5, 6, 7, 8, 10, 11]], [np.nan] * 2 + [0] * 5, atol=1e-9)
+    np.testing.assert_allclose(found["recharge"][[4, 5, 6, 7, 8, 10, 11]], [np.nan] * 5 + [0] * 2, atol=1e-9)
     for x in 50, 550:
         assert abs(sensitivity.gradient(model, heads=head_at(x))["k"]).max() < 1e-9
     with pytest.raises(BadInput, match=r"x 1050\.0 has no gradient, since nothing holds"):
@@ -84,7 +84,7 @@ def test_water_that_nothing_holds_has_no_derivatives_and_its_head_no_gradient():
         sensitivity.gradient(model, heads=head_at(750))
 
 
-@pytest.mark.parametrize("x", [450, pytest.param(750, marks=pytest.mark.xfail(strict=True, reason="J71: a pond"))])
+@pytest.mark.parametrize("x", [450, 750])
 def test_more_rain_on_still_ground_is_not_said_to_do_nothing(x):
     model = strip(9, convertible=1, initial_head=5.0, bottom=("x", [0, 0, 0, 0, 20, 20, 0, 0, 0.0]))
     dry, wet = (
@@ -93,6 +93,20 @@ def test_more_rain_on_still_ground_is_not_said_to_do_nothing(x):
     )
     assert wet["objective"] - dry["objective"] > 1e-3
     assert dry["recharge"].sel(x=x).isnull().all()
+
+
+@pytest.mark.parametrize("blocks", [1, 6])
+@pytest.mark.parametrize("upstream", [False, True])
+@pytest.mark.parametrize("start", [5.0, 25.0])
+def test_a_pond_is_told_from_held_water_at_rest_across_blocks(tmp_path, start, upstream, blocks):
+    bottom = np.repeat([0, 20, 0.0], [22, 2, 24])
+    model = strip(48, convertible=1, initial_head=start, bottom=("x", bottom), upstream_weighting=upstream)
+    store = stored(model.assign(recharge=1e-3 * (model.x < 400)), tmp_path / "m.zarr")
+    freewheel(
+        "gradient", store, "--head", "350,50,1", "--blocks", blocks, "--out", tmp_path / "g.zarr", "--json"
+    ).json()
+    found = xr.open_zarr(tmp_path / "g.zarr", chunks=None)["recharge"].values.ravel()
+    assert (found[1:22] > 0).all() and np.isnan(found[24:]).all()
 
 
 def test_a_jacobians_rows_make_up_the_gradient_of_a_misfit_and_pests_table_foretells_a_change():

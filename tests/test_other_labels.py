@@ -88,10 +88,11 @@ def test_latitudes_along_a_coordinate_in_capitals_are_only_labels():
     assert heads(labelled.rename(y="Y", x="X")) == near(heads(valley()))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N712: it is left to MODFLOW's solver, which runs away")
 def test_an_island_that_begins_among_a_few_roots_does_not_dry(libmf6, tmp_path):
     made, flow = basin(tmp_path)
     flow.npf.icelltype, flow.ic.strt = 1, 21.7
-    mf6.ModflowGwfevta(flow, surface=25 + 5 * np.random.default_rng(0).random((6, 6)), depth=4.0, rate=1.5e-3)
+    surface = 25 + 5 * np.random.default_rng(0).random((6, 6))
+    mf6.ModflowGwfevta(flow, surface=surface, depth=4.0, rate=1.5e-3)
     made.write_simulation(silent=True)
-    assert (modflow.run(made.sim_path).heads[0] > 21).all()
+    found = modflow.run(made.sim_path).heads[0]
+    assert (found > 21).all() and np.clip(1 - (surface - found) / 4, 0, 1).mean() == pytest.approx(2 / 3, abs=1e-3)

@@ -1,6 +1,6 @@
 # J71 A gradient by recharge is 0 where there is none
 
-Status: open
+Status: fixed
 
 Found by: a review of the journal.
 
@@ -12,4 +12,6 @@ Tests: `tests/test_gradients.py::test_water_that_nothing_holds_has_no_derivative
 
 **Fixed** for a column that is dry to its foot, whose derivative by recharge is now NaN. A head that is observed there stays at the bottom under any small change of anything else, so its zeros are true.
 
-**Open** for a pond. A block cannot tell one from held water at rest: that takes the survey's marks, which are not stored with a result. Its adjoint is 0 only to the tolerance, so that does not tell either.
+**Fixed** for a pond too. Each block finds its joined cells that have no source and no boundary, and the client joins those across blocks (`layered/src/sensitivity/ponds.rs`).
+
+**Cost.** One more request to each block of a nonlinear model.

@@ -11,3 +11,5 @@ Tests: `tests/test_budgets_of_parts.py::test_a_pocket_whose_faint_rain_exceeds_i
 **Cause.** The surplus is under the rounding of the pocket's rows, and the well is under the survey's noise, so it gets no anchor. [N703](N703-two-runs-of-a-random-aquifer-differ.md)'s brink does not lift it, since a confined well is a way out at any depth.
 
 **Tried.** The fix of N703 does not cure it. A cure must sum the stated sources of each body, apart from its heads, and the survey's floods carry only least values.
+
+A seventh mark was then built: a brink for which a well under the noise is no way out, and to which the next run's guess was lifted. The pocket was still certified at 3.9 m in one block and −1.9 m in four. Why was not traced, and it was taken out.

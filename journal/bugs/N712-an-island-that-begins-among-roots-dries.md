@@ -1,6 +1,6 @@
 # N712 `freewheel modflow` dries an island that begins among a few roots
 
-Status: open
+Status: fixed
 
 Found by: an independent test of the fix of N658.
 
@@ -10,4 +10,8 @@ Tests: `tests/test_other_labels.py::test_an_island_that_begins_among_a_few_roots
 
 **Cause.** By reading: an outlet is on, so the island is never raised. The first solve overshoots all roots, and the island, which then loses water, is left to MODFLOW's solver. That runs away downwards.
 
-**Tried.** No fix has been run. N658's bisection could take in any island that loses water just after a solve raised it. It would have to tell those from islands that a well rightly dries, which must still end with 0.
+**Fix.** An island that loses water, and gained some at the lower heads with which the last solve began, joins N658's bisection. One that a well overdraws never gained any.
+
+**Cost.** Two vectors, and a pass over the matrix for each solve.
+
+**Limits.** By reading, an island that begins above all its roots is still left to MODFLOW's solver. That was not tried.

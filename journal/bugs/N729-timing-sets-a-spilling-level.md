@@ -11,3 +11,5 @@ Tests: `tests/test_delicate_levels.py::test_of_two_hollows_that_spill_into_each_
 **Cause.** Not traced. It was found too late for an attempt.
 
 **The test.** Its cases in three blocks are marked, and not strictly, since most runs pass. Their assertion is the same.
+
+**Traced since,** in a run that ended rightly. The later hollow's anchor pushed water into the first, which then seemed held, and stepped up from 15 to 24.7 m. It has only the shrinking strides to come back with, so a few such steps may leave it short. No fix has been built.

@@ -1,10 +1,28 @@
 //! Moving an island, whose system has no solution, to a level at which its outlets can balance it.
 
-use freewheel_solver::Unbalanced;
+use freewheel_solver::{Csr, Unbalanced};
 
 /// How far an island that can only gain water is raised, so that its outlets are on in the next outer iteration. MODFLOW's own
 /// solver runs away there, and spends all its inner iterations on the whole model meanwhile (journal/routes.md).
 const RISE: f64 = 1e4;
+/// A gain that is this part of an island's later loss may be only rounding.
+const TRACE: f64 = 1e-6;
+
+/// The heads with which a solve began, and what each cell then gained from anything but other cells.
+pub(crate) struct Outset {
+    heads: Vec<f64>,
+    gains: Vec<f64>,
+}
+
+impl Outset {
+    pub fn new(matrix: &Csr, b: &[f64], x: &[f64]) -> Self {
+        let mut gains = b.to_vec();
+        for (&column, value) in matrix.columns.iter().zip(&matrix.values) {
+            gains[column as usize] -= value * x[column as usize];
+        }
+        Self { heads: x.to_vec(), gains }
+    }
+}
 
 /// The islands that have been raised in one time step.
 #[derive(Default)]
@@ -21,6 +39,16 @@ struct Flood {
 impl Floods {
     pub fn has(&self, island: &Unbalanced) -> bool {
         self.0.iter().any(|flood| flood.rows == island.rows)
+    }
+
+    /// Takes in each island that loses water at `x`, and gained some at a lower `outset`. The solve between them overshot its roots.
+    pub fn adopt(&mut self, islands: &[Unbalanced], outset: &Outset, x: &[f64]) {
+        for island @ Unbalanced { rows, gain, .. } in islands.iter().filter(|it| it.floats && it.gain < 0.0) {
+            let (low, gained) = (mean(rows, &outset.heads), rows.iter().map(|&row| outset.gains[row]).sum::<f64>());
+            if gained > -gain * TRACE && low < mean(rows, x) && !self.has(island) {
+                self.0.push(Flood { rows: rows.clone(), low, high: None });
+            }
+        }
     }
 
     /// Moves these islands up if they gain water, and else back down.

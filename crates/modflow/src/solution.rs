@@ -6,7 +6,11 @@ use freewheel_solver::{
     Aim, Correct, Criterion, Csr, Error, Norm, Reason, Residual, Shortfall, Solver, Tolerance, Unbalanced,
 };
 
-use crate::{Closure, Result, Solves, floods::Floods, library::Variables};
+use crate::{
+    Closure, Result, Solves,
+    floods::{Floods, Outset},
+    library::Variables,
+};
 
 /// Heads that have run away, as those of a rained-on island do, have a floor as high as you like, and would seem to have
 /// converged on it. So a floor counts only if it resolves each unknown to this, or to the closure, when its neighbours are held.
@@ -57,6 +61,8 @@ pub(crate) struct Solution {
     /// The largest rounding of a row when MODFLOW's own solver was first given a system. It may have run away since.
     rounding_when_handed_back: Option<f64>,
     floods: Floods,
+    /// That of the latest solve of this time step.
+    outset: Option<Outset>,
 }
 
 impl Solution {
@@ -101,6 +107,7 @@ impl Solution {
             was_too_stiff,
             rounding_when_handed_back: None,
             floods: Floods::default(),
+            outset: None,
         })
     }
 
@@ -185,6 +192,7 @@ impl Solution {
     }
 
     pub fn end_time_step(&mut self) {
+        self.outset = None;
         let has_dried = self.unknowns_when_lost.take().is_some_and(|then| self.unknowns() < then);
         let has_dried = std::mem::take(&mut self.floods).has_lost_one(self.status()) || has_dried;
         let is_in_doubt = std::mem::take(&mut self.is_in_doubt) | std::mem::take(&mut self.was_too_stiff);
@@ -194,6 +202,7 @@ impl Solution {
     /// Gives the solver the system. Islands that gain water while all their outlets are off leave it with no solution, so
     /// their gains are taken out, and they are returned. So are those that lose water since they were raised.
     fn prepare(&mut self) -> std::result::Result<Vec<Unbalanced>, Error> {
+        let last_outset = self.outset.replace(Outset::new(&self.matrix, &self.b, &self.x));
         match &mut self.solver {
             Some(solver) => solver.set_values(&self.matrix.values)?,
             None => self.solver = Some(Solver::new(self.matrix.clone())?),
@@ -203,6 +212,9 @@ impl Solution {
         };
         let residual = solver.residual(&self.b, &self.x)?;
         let islands = self.unbalanced_islands(residual.largest_rounding);
+        if let Some(outset) = last_outset.filter(|_| !self.has_run_away(residual)) {
+            self.floods.adopt(&islands, &outset, &self.x);
+        }
         let falls = |island: &Unbalanced| island.gain < 0.0 && !self.floods.has(island);
         // Only MODFLOW can say which cells a falling level would dry, and heads that have run away are beyond any flood.
         if islands.iter().any(|island| falls(island) || !island.floats || self.has_run_away(residual)) {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use axum::http::Method;
 use freewheel_layered::{
     results::{Content, Piece},
-    sensitivity::{Gauge, Gradient, Objective, Parameter, Weights, adjoint_layout, aquifer_of},
+    sensitivity::{Gauge, Gradient, Objective, Parameter, Pool, Weights, adjoint_layout, aquifer_of},
 };
 use freewheel_model::{BlockId, Hash, Span, Tile, Zone, kind::groundwater::FaceRule};
 use freewheel_protocol::Difference;
@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{
     Error, ErrorKind, Result, blocking,
-    json::{Changed, Gauging, GetGradient, Job, Measure, Recipe, Submission, Tombstone, Which},
+    json::{Changed, Gauging, GetGradient, GetPools, Job, Measure, Recipe, Submission, Tombstone, Which},
 };
 
 /// Each takes a round trip and a few milliseconds, so only the sockets limit this.
@@ -226,6 +226,23 @@ impl Reader {
                 .for_each(|(at, flow)| *flows[at].get_or_insert(0.0) += flow);
         }
         Ok(flows)
+    }
+
+    /// What a gradient by these parameters has for its [`Gradient::ponds`].
+    pub async fn shared_ponds(&self, parameters: &[Parameter]) -> Result<Vec<u64>> {
+        let tiles = Vec::from_iter(self.layout.blocks.iter().filter_map(|block| block.tile.clone()));
+        if self.layout.nonlinear.is_none() || tiles.len() < 2 || !parameters.contains(&Parameter::Recharge) {
+            return Ok(Vec::new());
+        }
+        let rims = self.rims(&tiles).await?;
+        let ask = async |block: BlockId| -> Result<Vec<Pool>> {
+            let get = GetPools { of: self.stored(block), around: self.around(block, &rims) };
+            let body = postcard::to_stdvec(&get).expect("it is plain data");
+            let call = Call::new(Method::POST, "/v1/pools").bulk(body.into());
+            self.rows.ask_home_first(block, &call, |bytes| parse(&bytes).ok()).await
+        };
+        let asked = Vec::from_iter(self.layout.block_ids().map(ask));
+        Ok(Pool::of_shared_ponds(&stream::iter(asked).buffer_unordered(GAUGINGS_AT_ONCE).try_concat().await?))
     }
 
     /// What the pieces of these windows need besides the heads, if they are of a gradient.

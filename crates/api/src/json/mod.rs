@@ -50,7 +50,7 @@ pub use observation::{Cells, Fitted, Flow as ObservedFlow, Observation};
 pub use report::{Report, Residual, Verification};
 pub(crate) use runs::Runs;
 pub use sensitivity::Measure;
-pub(crate) use sensitivity::{Gauging, GetGradient};
+pub(crate) use sensitivity::{Gauging, GetGradient, GetPools};
 pub use series::{Collected, Collecting, Discard, Members};
 pub(crate) use series::{MembersWanted, SeriesPlan};
 pub(crate) use shortfall::BlockShortfall;

@@ -24,6 +24,14 @@ pub struct Gauging {
     pub gauges: Vec<Gauge>,
 }
 
+/// Asks for the still water at one block's rim.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetPools {
+    pub of: BlockBudget,
+    /// The unknowns just outside its tile, with their heads.
+    pub around: Vec<(u64, f64)>,
+}
+
 /// Asks for one block's part of a gradient, in some windows.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct GetGradient {

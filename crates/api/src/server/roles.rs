@@ -34,6 +34,7 @@ const READERS: &[&str] = &[
     "POST /v1/flows",
     "POST /v1/frames",
     "POST /v1/gaugings",
+    "POST /v1/pools",
     "POST /v1/geometries",
     "POST /v1/gradients",
     "GET /v1/health",

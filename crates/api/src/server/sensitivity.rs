@@ -10,7 +10,7 @@ use axum::{
 use bytes::Bytes;
 use freewheel_layered::{
     results::Piece,
-    sensitivity::{Forward, Objective, Weights, aquifer_of},
+    sensitivity::{Forward, Objective, Pool, Weights, aquifer_of},
 };
 use freewheel_model::{BlockId, Hash, Outline, Slab, Tile};
 use freewheel_node::MAX_BLOB_BYTES;
@@ -21,14 +21,14 @@ use utoipa_axum::routes;
 use super::{Gateway, Routes, Worker, blocks::receive};
 use crate::{
     Client, Error, Reader, Result, blocking,
-    json::{BlockBudget, Changed, Gauging, GetGradient, Measure, Which},
+    json::{BlockBudget, Changed, Gauging, GetGradient, GetPools, Measure, Which},
 };
 
 /// A block's gradient is kept this long, since the writers of the chunks on its borders ask for it too.
 const KEPT: Duration = Duration::from_secs(3);
 
 pub(super) fn routes() -> Routes {
-    Routes::new().routes(routes!(measures)).routes(routes!(gauging)).routes(routes!(gradient))
+    Routes::new().routes(routes!(measures)).routes(routes!(gauging)).routes(routes!(pools)).routes(routes!(gradient))
 }
 
 /// The heads and flows that a gradient is of. The answer is private to a release of Freewheel.
@@ -55,6 +55,17 @@ async fn gauging(
     let _turn = gateway.makings.acquire().await;
     let (forward, heads) = tokio::try_join!(gateway.forward(&of), gateway.blob(of.heads))?;
     blocking(move || Ok(Json(forward.gauge(&own_values(&forward, heads)?, &gauges)))).await
+}
+
+/// The still water at one block's rim. The bodies are private to a release of Freewheel.
+#[utoipa::path(post, path = "/v1/pools", tag = "transfer",
+    request_body(content = String, content_type = "application/octet-stream"), responses((status = 200, body = Vec<Object>)))]
+async fn pools(State(gateway): Worker, body: Body) -> Result<Json<Vec<Pool>>> {
+    let GetPools { of, around } =
+        postcard::from_bytes(&receive(body, MAX_BLOB_BYTES).await?).map_err(Error::invalid)?;
+    let _turn = gateway.makings.acquire().await;
+    let (forward, heads) = tokio::try_join!(gateway.forward(&of), gateway.blob(of.heads))?;
+    blocking(move || Ok(Json(forward.pools_at_the_rim(&own_values(&forward, heads)?, &around)))).await
 }
 
 /// One block's part of a gradient, in some windows. The bodies are binary, and private to a release of Freewheel.

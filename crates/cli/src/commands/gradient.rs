@@ -134,6 +134,7 @@ impl Gradient {
             return Err(Failure::bad_input(format!("the model has no {}", absent.name())));
         }
         let parameters = Vec::from_iter(had.iter().copied().filter(|it| self.by.is_empty() || self.by.contains(it)));
+        let ponds = reader.shared_ponds(&parameters).await?;
         let values = Vec::from_iter(measures.iter().map(|it| it.value));
         // A store is solved again by each run, to other last digits, and perhaps in other blocks.
         let heads = match number_in(&self.source) {
@@ -165,6 +166,7 @@ impl Gradient {
                     weights: Weights { heads: Vec::new(), ..weights.clone() },
                     parameters: parameters.clone(),
                     had: had.clone(),
+                    ponds: ponds.clone(),
                 }));
                 if let Some(store) = self.zarr.destination(Some(&out))? {
                     let (store, slot) = (Destination { content, ..store }, TimeSlot::steady(json!([asked, at])));

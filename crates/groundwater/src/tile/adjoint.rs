@@ -48,6 +48,14 @@ impl<'a> Adjoint<'a> {
         [-north, -west, -above, diagonal, -below, -east, -south]
     }
 
+    /// The cells beside and beneath this one that would get more water if its head rose.
+    pub fn ways_out(&self, cell: usize) -> impl Iterator<Item = usize> {
+        let (tile, count, [layer, column]) = (self.tile, self.beside.len(), self.tile.locate(cell));
+        let sides = self.beside[column].into_iter().zip(self.pulls(layer, column)).filter(|it| it.1 != 0.0);
+        let lower = (cell + count..tile.cells()).step_by(count).find(|&it| tile.role(it) != Role::Inactive);
+        sides.map(move |(other, _)| layer * count + other as usize).chain(lower.filter(|_| tile.below[cell] != 0.0))
+    }
+
     #[inline]
     fn pulls(&self, layer: usize, column: usize) -> [f64; 4] {
         self.pulls[layer].get(column).copied().unwrap_or_else(|| self.full_sides(layer, column))

@@ -46,6 +46,9 @@ pub struct Gradient {
     /// Those that are wanted, and all that the job has.
     pub parameters: Vec<Parameter>,
     pub had: Vec<Parameter>,
+    /// See [`Pool::of_shared_ponds`](super::Pool::of_shared_ponds).
+    #[serde(default)]
+    pub ponds: Vec<u64>,
 }
 
 /// A block's derivatives: for each parameter and each of its systems, one for each own row.
@@ -131,20 +134,22 @@ struct Fields<'a> {
 type WithRim<'a> = (&'a [f64], &'a [(u64, f64)]);
 
 impl Forward {
+    pub(super) fn by_cell(&self, (own, around): WithRim) -> Vec<f64> {
+        let (mut values, grid) = (self.tile().0.by_cell(own), self.layout.grid.expect("it was checked to be one"));
+        let around = around.iter().filter_map(|&(id, value)| Some((self.cell(grid.cell(id).into())?, value)));
+        around.for_each(|(cell, value)| values[cell] = value);
+        values
+    }
+
     /// From the heads and the adjoint.
     pub fn gradient(
         &self,
         aquifer: &Aquifer,
         vectors: [WithRim; 2],
-        Gradient { weights, parameters, had, .. }: &Gradient,
+        Gradient { weights, parameters, had, ponds, .. }: &Gradient,
     ) -> Result<Derivatives> {
         let (tile, grid) = (self.tile().0, self.layout.grid.expect("it was checked to be one"));
-        let [mut heads, mut adjoint] = vectors.map(|(own, around)| {
-            let mut values = tile.by_cell(own);
-            let around = around.iter().filter_map(|&(id, value)| Some((self.cell(grid.cell(id).into())?, value)));
-            around.for_each(|(cell, value)| values[cell] = value);
-            values
-        });
+        let [mut heads, mut adjoint] = vectors.map(|vector| self.by_cell(vector));
         tile.held.cell.iter().for_each(|&cell| adjoint[cell as usize] = 0.0);
         // The faces of a fixed head carry what its given value drives, and a result has that only within its tolerance.
         let fixed = tile.held.iter().filter(|it| tile.role(it.cell as usize) == Role::Fixed);
@@ -164,7 +169,7 @@ impl Forward {
             let systems = parameter.exchange().map_or(1, |it| self.layout.legend.systems(it).len().max(1));
             for system in 0..systems as u16 {
                 let values = match (parameter, parameter.exchange()) {
-                    (Parameter::Recharge, _) => fields.by_recharge(aquifer, &cells),
+                    (Parameter::Recharge, _) => fields.by_recharge(aquifer, &cells, ponds),
                     (Parameter::Pumping, _) => own().map(|cell| 0.0 - fields.worth(cell, true)).collect(),
                     (_, Some(exchange)) => fields.by_conductance(exchange, system),
                     (_, None) => {
@@ -201,17 +206,19 @@ impl Fields<'_> {
         [row, x, (cell / self.places.len()) as u32]
     }
 
-    /// `cells` are those of the own rows. Rain on a dry column would run off by faces that are shut now, so it has no derivative.
-    fn by_recharge(&self, aquifer: &Aquifer, cells: &[usize]) -> Vec<f64> {
+    /// `cells` are those of the own rows. Rain on a dry column or a pond would run off by faces that are shut now, so it has no derivative.
+    fn by_recharge(&self, aquifer: &Aquifer, cells: &[usize], ponds: &[u64]) -> Vec<f64> {
         let ((tile, withdrawals), mut values) = (self.forward.tile(), vec![0.0; cells.len()]);
         let negative = withdrawals.iter().filter(|it| it.exchange == Exchange::Recharge as u8);
         let negative = Vec::from_iter(negative.map(|it| it.cell as usize));
-        let adjoint = (!tile.tables.is_empty()).then(|| Adjoint::new(tile, withdrawals, &self.heads));
+        let adjoint = self.forward.layout.nonlinear.is_some().then(|| Adjoint::new(tile, withdrawals, &self.heads));
+        let ponds = adjoint.as_ref().map(|it| self.forward.ponds(it, &self.heads, ponds));
         let is_dry = |cell| tile.role(cell).is_free() && adjoint.as_ref().is_some_and(|it| it.is_held(cell));
         for (&point, &place) in tile.columns.first_points.iter().zip(&self.places) {
             if let Some(&cell) = cells.get(point as usize) {
                 let is_withdrawn = negative.binary_search(&cell).is_ok();
-                let worth = if is_dry(cell) && !is_withdrawn { f64::NAN } else { self.worth(cell, is_withdrawn) };
+                let is_shut_in = is_dry(cell) || ponds.as_ref().is_some_and(|it| it[point as usize]);
+                let worth = if is_shut_in && !is_withdrawn { f64::NAN } else { self.worth(cell, is_withdrawn) };
                 values[point as usize] = aquifer.area(place) * worth;
             }
         }

@@ -6,6 +6,7 @@
 
 mod gradient;
 mod objective;
+mod ponds;
 
 use std::sync::Arc;
 
@@ -16,6 +17,7 @@ use freewheel_model::{
 };
 pub use gradient::{Derivatives, Gradient, Parameter};
 pub use objective::{Ends, Flow, Gauge, Gauges, Head, Objective, Weights};
+pub use ponds::Pool;
 
 use crate::{
     Aquifer, Change, Intake, invalid,

@@ -1,0 +1,13 @@
+# N739 A pond that only evapotranspiration holds has no budget
+
+Status: open
+
+Found by: an independent test.
+
+Tests: `tests/test_budgets_of_parts.py::test_a_pond_that_only_roots_hold_closes_its_budget`
+
+**How it shows.** At a datum of 1,500 m, a pond that gets 0.002 m³ a day was certified up to 114 m too high. A guess is kept as its level.
+
+**Cause.** By reading: only a pond that a boundary holds must close its budget. Evapotranspiration does not count, and above its surface it has no slope.
+
+**Tried.** No fix has been built. It was found too late.
