@@ -19,3 +19,9 @@ A simulation with no step under way, such as one that grows daily, goes on. Its 
 - Time steps in a batch, and those of `simulate --send`. Nothing was built.
 - A job with over 16 KiB of edits, some of them to the matrix. Its edited model has no twin until its submission is repeated. Nothing was built.
 - A right-hand side that had not crossed. Its only copies were at the lost site.
+
+**What was tried for steps under way.** They need no other key after all. The coordinator had each submitted again on the twin, in their order and as the same jobs, and took it only if its forcing and its past had the same hashes. A step was handed its past only once both were on one model.
+
+In 6 runs of 6, a simulation with queued steps went on after a site was destroyed. The moved steps verified, and the heads were within 1e-4 of an undisturbed run's. 30 seeds of `--chain` were clean.
+
+It is left out. `test_a_simulation_stays_and_its_advice_works` had to be rewritten for it, and the batch's test after that one then timed out in 1 run of 4, on a crowded machine. That was not traced.

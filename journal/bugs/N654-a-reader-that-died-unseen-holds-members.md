@@ -13,3 +13,5 @@ Tests: `tests/test_retention.py::test_a_reader_that_died_unseen_on_another_machi
 **Fixed in part.** A command that discards drops every reader of its own machine whose name the kernel has freed. A worker that saw a hanging up tells of it again 5 and 30 s later.
 
 **What is left.** A reader on another machine that dies unseen. All that the cluster hears of it is what it hears of one that is paused or cut off, and a shorter silence would take that one's members.
+
+Nothing more was built. By reading, the open test's reader says the same as a paused one whose connection a restart has closed, and that one must keep its members.
