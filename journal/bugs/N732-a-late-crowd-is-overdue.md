@@ -11,3 +11,5 @@ Tests: `crates/simulator/tests/seeds.rs::no_job_of_that_crowd_waits_long_for_a_l
 **Cause.** Not found. With its users 0 to 4 ms late, the story takes 423, 396, 452, 543 and 597 s in peace. In the storm it takes 507, 540 and 703 s, for 0, 2 and 4 ms.
 
 **Tried.** Only those measurements. The test's limit and seed are as they were.
+
+Since J11's fix changed the messages, that story ends in time, and its test is no longer expected to fail. Nothing was mended for it, so the bug stays open, and no test shows it now.

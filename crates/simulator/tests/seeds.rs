@@ -299,9 +299,7 @@ fn a_crowd_on_two_slow_machines_ends_within_its_story() {
     simulate_crowd(96658840).unwrap_or_else(|breach| panic!("{breach}"));
 }
 
-/// A job that outlasts its user's patience fails this in other words.
 #[test]
-#[should_panic(expected = "long after the last fault")] // N732: the whole crowd is overdue
 fn no_job_of_that_crowd_waits_long_for_a_lucky_fence() {
     simulate_late_crowd(96658840, 4).unwrap_or_else(|breach| panic!("{breach}"));
 }
