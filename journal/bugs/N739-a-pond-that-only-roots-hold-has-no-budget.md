@@ -10,4 +10,4 @@ Tests: `tests/test_budgets_of_parts.py::test_a_pond_that_only_roots_hold_closes_
 
 **Cause.** By reading: only a pond that a boundary holds must close its budget. Evapotranspiration does not count, and above its surface it has no slope.
 
-**Tried.** No fix has been built. It was found too late.
+**Tried.** Evapotranspiration was made to hold a pond, also above its surface. Guesses of 1, 5 and 50 m then all gave the right level. With no guess, two runs of three were still certified 0.7 m too high.

@@ -23,6 +23,17 @@ The letter of an ID says which review reported it. The list of promises has IDs 
 | F | A real fleet | Q | The roots of the wrong heads |
 | U | Other people's files and programs | V | A regional model, tried as a new user would |
 
+## What is open, and what was tried
+
+| | Losses and wrong answers | Others |
+| --- | --- | --- |
+| A fix was built, and failed, was undone or is partial | J54, J64, N586, N588, N709, N739 | J6, J8, J9, J91, N714, N719 |
+| A partial fix was built, and is left out for want of testing | N704 | N707 |
+| No time for a fix | J95, N729, N740 | J89, N654, N695, N708, N732, N741, N742 |
+| Nothing beyond what its page tells | | J88, N126, N430 |
+
+With etcd down, `doctor` names no lost result; a fix is left out for the same reason. A pond that a river holds was once certified 0.47 m off, at a datum of 1,500 m and 0.002 m³ a day. Neither has a page.
+
 ## What the fixes since `c0bd6c09` cost
 
 `bench/nightly --model province --physics table --warm --workers 6 --threads 4 --seed 27010901`, on a quiet machine of 32 cores, in turns. Every answer was checked.
@@ -51,6 +62,15 @@ The medians of the load and the next night lie within the older build's range. T
 | Next night | 3.70 (3.53 to 4.24) | 3.61 (3.50 to 3.86) |
 
 `bench/nightly --workers 1000 --blocks 8000 --kill worker --no-resolve --seed 27010990` ran once, on `16762a75` alone. The basin loaded in 7.1 s and was certified in 22.6 s, and the answer was checked.
+
+At `a1239967`, on seed 27012290, in turns, and without `--warm`. The province's job is 12% slower by the median, and its next night 23%. We did not find the cause. The run that failed is [N742](N742-a-client-of-a-thousand-workers-gave-up.md).
+
+| | `c0bd6c09` | `a1239967` |
+| --- | --- | --- |
+| Job | 3.18, 3.02, 2.90 | 3.20, 3.38, 3.67 |
+| Load | 2.89, 3.33, 3.35 | 3.07, 2.99, 3.33 |
+| Next night | 2.99, 2.73, 2.91 | 3.58, 3.82, 3.31 |
+| 1,000 workers with one killed | 18.8, 20.0, 27.1 | 19.4, failed, 19.2 |
 
 ## What the fixes cost the main job
 
@@ -131,3 +151,5 @@ Two tests failed only at a load of about 200, or beside six busy loops a core, a
 - `test_with_the_queue_full_a_coordinator_takes_office_and_the_work_goes_on` lost a connection, twice. That was [N450](N450-a-busy-worker-resets-its-users-connections.md).
 - `test_a_job_runs_beside_an_endless_one_and_a_cancelled_job_has_no_result` had no first report in 60 s, once, while workers were set aside one after another. Its job was then left running, and two later tests on that cluster waited in vain, presumably behind it.
   Beside ten busy loops on its two cores the same job made no report in 60 s at the first try, and its workers were set aside for hardly computing. Their numerical threads lower their own priority, so they give way to any other program.
+
+`test_a_job_survives_a_killed_worker` failed once on `45ae07a6`, for the fishery: the first residual that it saw was 2.7e-8, so its kill came too late. `test_every_step_and_scenario_is_right_while_workers_fail` failed once with seven runs on three cores, and its message was not kept. Neither was traced or changed.
