@@ -123,7 +123,7 @@ The independent tests of `c0bd6c09` left leads, by area, and suspicions from the
 | reading | CP2 fails for models with two copies | Shown (N684). The promise and that code were the same at `c0bd6c09` |
 | `lost-racks` 27010964 | `verify` of an adjoint is silent | Not repeated, and not traced: that seed was clean again. With an adjoint's rows gone everywhere and three machines destroyed, rebuilt or forgotten, `verify` failed in 0.1 s |
 | `--crowd` 96658840 | It fails if its users begin 4 ms late | Shown: N693 |
-| journal J3 | Fourteen seeds never end | Shown for one, and gone since N645. At `95704dc2`, with 20 minutes each, 11 were clean. `--chain` 2730016203 failed: a job at 3e-10 started afresh by `gauss-seidel`, and crawled. At `1909b9e7` that seed is clean, in 567 s. The replays agree up to the snapshots at which three jobs started afresh, where they now end and blame rounding. By reading, that is because their heads no longer count as run away. Not settled: `--chain` 2740022264 and 2730053940 were cut off in `gauss-seidel` at `95704dc2`, at 2.7e-9 and 8.4e-8, and were not run again |
+| journal J3 | Fourteen seeds never end | Shown for one, and gone since N645. At `95704dc2`, with 20 minutes each, 11 were clean. `--chain` 2730016203 failed: a job at 3e-10 started afresh by `gauss-seidel`, and crawled. At `1909b9e7` that seed is clean, in 567 s. The replays agree up to the snapshots at which three jobs started afresh, where they now end and blame rounding. By reading, that is because their heads no longer count as run away. Not settled: `--chain` 2740022264 and 2730053940 were cut off in `gauss-seidel` at `95704dc2`, at 2.7e-9 and 8.4e-8. At `6593cca4` their jobs that come down to `gauss-seidel` end, not certified: after 120 and 96 simulated seconds in the first, and 42 in the second. Both replays were stopped after over 20 minutes of processor time, in their retrials in peace, so neither has a verdict |
 | journal J5 | The forecast's miniature is not certified | Not settled: it needs more than the 7 GB that it was given |
 | journal J9 | An aquifer in rock 1e15 times tighter does not converge | Shown: J9, which is open |
 | journal J30 | PageRank at one scattered site steps down | Not there: six jobs on 40,000 pages with no local links, in 18 blocks, on nine workers of one site in three groups 40 ms apart. All were certified by `plain` in under 4 s, one after a kill |

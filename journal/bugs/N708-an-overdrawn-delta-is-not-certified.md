@@ -11,3 +11,5 @@ Tests: `tests/test_regional_models.py::test_a_delta_that_is_overdrawn_through_ti
 **Cause.** Not confirmed. Confined wells draw through very tight clay, and dry the layers above them. It may be [N126](N126-an-overdrawn-aquifer-creeps.md) at its worst. That it has a solution was not proved.
 
 **Tried.** It stalls too with no guess, in one block or two. With 1.5, 2 or 3 times its rain it was certified from the first night's heads within 9 s, but not with 1.2 times. No fix was built.
+
+At `6593cca4`, in one block on a loaded machine, it had stood still once within 95 sweeps, and its best was 0.032.

@@ -14,5 +14,9 @@ Timing lets some jobs out, more often on a loaded machine. `--atol 1e-8` certifi
 So the outlet's row is left with the *sum* of the trickle, 5e-10 in the test, while the default tolerance covers only twice its *2-norm* of 5e-11, besides rounding.
 That row is beside cells that are set, so they count as held amiss, and are let go. The next vector is surveyed again, and the two take turns until the 200 surveys are used up.
 
-**Tried.** More blocks, `--method tiers` and more snapshots do not reliably help. No fix was tried. The default tolerance could cover the trickle's sum, as the budget's does, but that loosens certificates on all dry ground.
+**Tried.** More blocks, `--method tiers` and more snapshots do not reliably help. The default tolerance could cover the trickle's sum, as the budget's does, but that loosens certificates on all dry ground.
 Or a surveyed run could keep the trickle from the cells that are not set.
+
+The second was built: once a `Keep` round is held amiss, later surveys anchor the still cells. Three traced jobs of three then left the cycle and were certified,
+with 5.3e-11 where the surveyed run had left 5e-10. But they took 450 to 1,120 sweeps on a loaded machine, and the test allows 100. Why so many was not traced.
+The other nonlinear tests were not run with it, so it is not in. [centres-and-trickle.patch](../centres-and-trickle.patch) has a narrower form, for a residual within the trickle's sum, which has not been compiled.

@@ -8,8 +8,16 @@ Tests: `crates/simulator/tests/seeds.rs::no_job_of_that_crowd_waits_long_for_a_l
 
 **How it shows.** The story may take a quarter longer than its median in peace, which comes to 565 s. It takes 703 s. Given that long, it is clean, and no job outlasts its user's patience. The test passed when N693 was fixed, and has failed since that was merged with other fixes.
 
-**Cause.** Not found. With its users 0 to 4 ms late, the story takes 423, 396, 452, 543 and 597 s in peace. In the storm it takes 507, 540 and 703 s, for 0, 2 and 4 ms.
+**Cause.** Found for the last 117 s. The one fault heals at 0.7 s, and nothing in the replay points to it. At the floor, the worst scaled row of each of Newton's steps is a draw, from 3e-11 to 5e-8.
+`makes_do_with` takes whichever comes. The last job took 2.4e-8 for its centre, a step after 8e-11, so its fences stood at 9.5 where 0.4 was asked.
+Its second try asks for 2e-13, eased by 1.3 a step, which no step gave. So it took all 20 steps, in 80 s, though the second would have done, and made do with the twentieth.
+By reading, a bad draw there would end the job as not certified.
 
-**Tried.** Only those measurements. The test's limit and seed are as they were.
+With its users 0 to 4 ms late, the story takes 423, 396, 452, 543 and 597 s in peace. In the storm it takes 507, 540 and 703 s, for 0, 2 and 4 ms.
+
+**Tried.** The test's limit and seed are as they were.
+
+[centres-and-trickle.patch](../centres-and-trickle.patch) passes over a step that is far rougher than an earlier one, and in the second try takes the first that is fine enough, going by the first fences.
+It has two tests. It has not been compiled or run, so it is not in. It may not be enough: two other jobs end at 581 and 583 s.
 
 Since J11's fix changed the messages, that story ends in time, and its test is no longer expected to fail. Nothing was mended for it, so the bug stays open, and no test shows it now.
