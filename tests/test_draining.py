@@ -159,7 +159,14 @@ def test_a_worker_that_fails_while_it_drains_does_not_say_that_it_has_drained(tm
             core = min(os.sched_getaffinity(0))
             subprocess.run(["taskset", "-apc", str(core), str(worker.process.pid)], capture_output=True)
         drains = [threads.submit(site.run, "drain", worker.machine, "--patience", 8) for worker in site.workers]
-        wait_until(lambda: all(it["draining"] for it in site.view().get("workers", [{"draining": 0}])), "the drains")
+
+        def are_all_asked():
+            """The last two to be asked put their drains off, if they see that the others have begun."""
+            put_off = {worker.id for worker in site.workers if "the drain is put off" in worker.log()}
+            listed = site.view().get("workers")
+            return listed and all(it["draining"] or it["id"] in put_off for it in listed)
+
+        wait_until(are_all_asked, "the drains")
 
         command = Path(f"/proc/{site.pid('etcd0')}/cmdline").read_bytes().split(b"\0")[:-1]
         site.kill("etcd0")
