@@ -84,19 +84,23 @@ def test_a_job_survives_a_killed_worker(tmp_path, model):
         over, killed_at = threading.Event(), []
 
         def kill_once(news):
-            if news.state == "running" and news.relative_residual and not killed_at:
+            """At the first snapshot, or after 20 sweeps: on a busy machine the first snapshot can be the last."""
+            residual = news.get("state") == "running" and news.get("relative_residual")
+            if (estimate := news.get("estimate")) and estimate["sweeps"] >= 20:
+                residual = residual or estimate["estimated_relative_residual"]
+            if residual and not killed_at:
                 cluster.kill("worker1")
-                killed_at.append(news.relative_residual)
+                killed_at.append(residual)
                 over.set()
 
         rationing = threads.submit(ration, cluster, slowed, over)
         try:
             job = cluster.run("submit", "model", "--status-share", 0.5, "--time-limit", 120).json()["id"]
-            job = connected.watch(job, on_change=kill_once)
+            connected._run("watch", str(job), live=True, hear=kill_once)
         finally:
             over.set()
         rationing.result()
-        x = connected.fetch(job)
+        x = connected.fetch(connected.watch(job))
     assert killed_at and killed_at[0] > 1e-7
     assert saved(model, tmp_path / "saved").relative_residual(x) <= 1e-8
 
