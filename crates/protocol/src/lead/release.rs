@@ -76,6 +76,7 @@ impl Lead {
         handover: &mut Handover,
     ) -> u32 {
         let (mut asked, all_takers, disks) = (0, LazyCell::new(|| self.takers()), LazyCell::new(|| self.disks(0)));
+        let slow_disks = LazyCell::new(|| self.disks_of_last_resort());
         let placement = model.and_then(|model| self.placements.get(&model));
         let is_pinned = orders.datasets.get(&dataset).is_none_or(|order| order.pinned);
         let keeping = LazyCell::new(|| {
@@ -91,7 +92,9 @@ impl Lead {
                 Dataset::MANIFEST => (BlockId(dataset.0 as u32), true),
                 _ => (block, block.index() < *blocks && keepers.order(block).next() == Some(&self.site)),
             };
-            disks.takers_towards(self.complement(*care, is_first), block, &disks.spread(self.census.holders(name)))
+            let (wanted, spread) = (self.complement(*care, is_first), disks.spread(self.census.holders(name)));
+            let takers = disks.takers_towards(wanted, block, &spread);
+            if takers.is_empty() { slow_disks.takers_towards(wanted, block, &spread) } else { takers }
         };
         for (&leaver, &Leaver { since, .. }) in &self.leaving {
             let holdings = post.holdings_of(leaver).filter(|holdings| holdings.scope.covers(dataset));

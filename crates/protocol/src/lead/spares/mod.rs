@@ -179,10 +179,21 @@ impl Lead {
 
     /// A disk takes spares only while it has twice the `reserve` free, so that they do not come and go.
     pub(super) fn disks(&self, reserve: u64) -> Disks<'_> {
+        self.disks_of(reserve, |id| self.members.well_profile(id).is_some())
+    }
+
+    /// Only workers that are set aside for their processors have room. Spares can wait for those, but a leaver's cannot.
+    pub(super) fn disks_of_last_resort(&self) -> Disks<'_> {
+        let is_only_slow = |id| {
+            self.members.is_unfit_to_host(id) && self.members.keeper_profile(id).is_some_and(|it| it.trouble.is_none())
+        };
+        self.disks_of(0, is_only_slow)
+    }
+
+    fn disks_of(&self, reserve: u64, may_take: impl Fn(WorkerId) -> bool) -> Disks<'_> {
         let disk = |&id: &WorkerId| {
             let profile = self.members.keeper_profile(id)?;
-            let is_well = self.members.well_profile(id).is_some();
-            let has_room = is_well && profile.room.disk.is_none_or(|disk| disk.bytes / 2 >= reserve);
+            let has_room = may_take(id) && profile.room.disk.is_none_or(|disk| disk.bytes / 2 >= reserve);
             Some(Disk { id, machine: &profile.machine, rack: &profile.rack, has_room })
         };
         Disks::new(self.members.alive.keys().filter_map(disk))

@@ -7,8 +7,8 @@ use freewheel_protocol::{BlobName, Input, JobId, JobRecord, Loss, Pool, Reply, R
 
 use super::{order, play, play_in_racks, problem, see_certified, submit};
 use crate::{
-    Breach, Client, Node, Order, Simulation, Source,
-    story::repair::destroy,
+    Breach, Client, Fleet, Node, Order, Simulation, Source,
+    story::{repair::destroy, sickness::Sickness},
     world::{Death, Image, SCRUB_INTERVAL},
 };
 
@@ -110,6 +110,35 @@ fn a_drain_leaves_a_result_on_as_many_machines_and_racks() {
         simulation.sleep(A_WHILE).await;
         assert!(is_drained(simulation, Node(dice.count(0..=5) as u16)).await);
         jobs.iter().try_for_each(|&job| simulation.auditor().judge_spares(job, &simulation.world()))
+    });
+}
+
+#[test]
+fn a_drain_gives_third_copies_to_a_slow_worker_if_no_other_can_take_them() {
+    play(0..6, &[4], async |simulation, client, dice| {
+        let names = result_of(simulation, &certify(simulation, client, "kept", 8).await?);
+        simulation.sleep(A_WHILE).await;
+        let mut endless = order("endless", &problem(simulation, "basin:side=12,seed=1", 8));
+        (endless.options.method, endless.options.tolerance.relative) = (Some(Method::GaussSeidel), 1e-30);
+        submit(client, &endless).await?;
+        simulation.sleep(Duration::from_secs(2)).await;
+        let slow = Sickness::CrawlingWorker.strike(simulation, 30.0, dice);
+        let is_aside = async || {
+            let view = client.ask(Request::Workers { site: Fleet::site_name(0) }).await?;
+            Ok(
+                matches!(view, Ok(Reply::Workers(all, _)) if all.iter().any(|it| it.id == slow.id() && it.aside.is_some())),
+            )
+        };
+        while !is_aside().await? {
+            simulation.sleep(Duration::from_millis(200)).await;
+        }
+        let leaver = (0..4).map(Node).find(|&node| node != slow && node != lead(simulation)).expect("there are four");
+        assert!(names.iter().any(|&name| !holders(simulation, name).contains(&slow)));
+        assert!(is_drained(simulation, leaver).await);
+        for name in names {
+            assert_eq!(holders(simulation, name).into_iter().filter(|&node| node != leaver).count(), 3, "{name:?}");
+        }
+        Ok(())
     });
 }
 
