@@ -2,17 +2,21 @@
 
 import fcntl
 import json
+import shutil
 import subprocess
 
 import numpy as np
 import pytest
 
 from lab.build import program
+from local_cluster import LocalCluster
 from open_bugs import Breach, promised
 from operated_cluster import contents
 from support import BAD_INPUT
+from test_exports import transient
 from test_growing_stores import WHOLE, assert_has, simulate, with_rain  # noqa: F401
 from test_tidying import MONTH, basin, cluster, ids, name, steps_file  # noqa: F401
+from test_zarr import plain
 from valley import refusal, valley, write
 
 # ruff: noqa: F811 (the fixtures)
@@ -210,3 +214,89 @@ def test_no_step_is_replaced_while_a_paused_command_is_replacing_it(to_folder, t
         assert "another command is replacing" in refusal(to_folder(WHOLE, 3, "--discard").json(1))
         assert held.read() == (tmp_path / "heads" / "1.npy").read_bytes()
     assert to_folder(WHOLE, 3, "--discard").json()["certified"]
+
+
+def assert_guarded(to_folder, out):
+    before = contents(out)
+    for step in range(len(list(out.glob("*.npy")))):
+        other = to_folder(with_rain(0, 1.0), step + 1, "--keep-last", "--here", called="wet")
+        assert contents(out) == before and f"{step}.npy is from another" in refusal(other.json(BAD_INPUT))
+
+
+@pytest.mark.parametrize("how", [[], ["--send"]], ids=["by the cluster", "by the client"])
+@pytest.mark.parametrize("look", [[], ["--discard"]], ids=["keeping", "discarding"])
+def test_a_run_here_leaves_a_clusters_steps_guarded_and_its_way_on_open(to_folder, tmp_path, how, look):
+    to_folder(WHOLE, 3, "--discard", *how).json()
+    to_folder(WHOLE, 3, "--here", *look).json(), to_folder(WHOLE, 3, "--here", *look).json()
+    assert_guarded(to_folder, tmp_path / "heads")
+    assert len(ids(to_folder(WHOLE, 4, "--discard", *how))) == 2
+    assert_guarded(to_folder, tmp_path / "heads")
+
+
+@pytest.mark.parametrize("how", [[], ["--here"]], ids=["on the cluster", "here"])
+def test_the_steps_of_a_run_here_stay_guarded_when_solved_again_without_discarding(to_folder, tmp_path, how):
+    to_folder(WHOLE, 3, "--here", "--discard").json(), to_folder(WHOLE, 3, *how).json()
+    assert_guarded(to_folder, tmp_path / "heads")
+
+
+def test_a_cluster_goes_on_over_days_that_were_solved_here_in_another_cut(cluster, to_folder, tmp_path):
+    large = transient(plain(300), [30, 60, 90, 120])
+    job = to_folder(large, 2, "--discard").json()
+    assert cluster.ask("GET", f"/v1/models/{job['model']}")["blocks"] > 1
+    to_folder(large, 2, "--here", "--discard").json(), to_folder(large, 3, "--here", "--discard").json()
+    assert len(ids(to_folder(large, 4, "--discard"))) == 3
+
+
+def test_a_start_of_the_same_number_on_another_cluster_replaces_no_step(tmp_path):
+    store, out = write(WHOLE.isel(time=slice(3)), tmp_path / "days.zarr"), tmp_path / "heads"
+
+    def run(home, start):
+        (tmp_path / home).mkdir()
+        with LocalCluster(tmp_path / home, "--sites=1", "--workers=2") as cluster:
+            job = cluster.run("simulate", write(start.isel(time=slice(1)), tmp_path / f"{home}.zarr")).json()["id"]
+            return job, cluster.run("simulate", store, "--from-job", job, "--out", out, "--discard")
+
+    job, first = run("dry", WHOLE)
+    assert first.json()["certified"]
+    before, (same, second) = contents(out), run("wet", with_rain(0, 1.0))
+    assert same == job and contents(out) == before and "is from another" in refusal(second.json(BAD_INPUT))
+
+
+def test_a_simulation_from_a_job_is_solved_anew_and_outlives_its_start(cluster, name, to_folder, tmp_path):
+    spin_up = write(with_rain(0, 1.0).isel(time=slice(1)), tmp_path / "spin.zarr")
+    start = cluster.run("simulate", spin_up, "--name", name).json()["id"]
+    daily = "--from-job", start, "--discard"
+    cluster.run("delete", "--job", to_folder(WHOLE, 3, *daily).json()["id"]).json()
+    assert len(ids(to_folder(WHOLE, 4, *daily))) == 4
+    cluster.run("delete", "--job", start).json()
+    assert len(ids(to_folder(WHOLE, 5, *daily))) == 2
+    assert_guarded(to_folder, tmp_path / "heads")
+
+
+def test_a_mended_day_is_not_replaced_by_the_store_as_it_was_first_loaded(to_folder, tmp_path):
+    """The receipts name the first store, as those of a simulation that was cancelled and mended do."""
+    to_folder(WHOLE, 3, "--here", "--discard").json()
+    file = tmp_path / "heads" / ".freewheel-receipts"
+    first_loaded = json.loads(file.read_text().split()[0])["discarded_by"]
+    shutil.rmtree(tmp_path / "heads")
+    to_folder(with_rain(2, 1.0), 3, "--here", "--discard").json()
+    file.write_text(
+        "\n".join(json.dumps(json.loads(it) | {"discarded_by": first_loaded}) for it in file.read_text().split())
+    )
+    before = (tmp_path / "heads" / "2.npy").read_bytes()
+    assert "2.npy is from another" in refusal(to_folder(WHOLE, 3, "--here").json(BAD_INPUT))
+    assert (tmp_path / "heads" / "2.npy").read_bytes() == before
+
+
+@pytest.mark.parametrize("from_heads", [False, True])
+def test_a_run_here_takes_nothing_from_a_folder_of_format_10(cluster, to_folder, tmp_path, from_heads):
+    start = ["--from-heads", tmp_path / "start.zarr"] if from_heads else []
+    wet = write(with_rain(0, 2.0).isel(time=slice(1)), tmp_path / "spin.zarr")
+    cluster.run("simulate", wet, "--here", "--out", tmp_path / "start.zarr").json()
+    to_folder(WHOLE, 3, "--discard", *start).json()
+    file = tmp_path / "heads" / ".freewheel-receipts"
+    receipts = [json.loads(line) for line in file.read_text().split()]
+    file.write_text("\n".join(json.dumps({key: it[key] for key in it if key != "inputs"}) for it in receipts))
+    to_folder(WHOLE, 3, "--here", *start).json()
+    assert_guarded(to_folder, tmp_path / "heads")
+    assert len(ids(to_folder(WHOLE, 4, "--discard", *start))) == 2

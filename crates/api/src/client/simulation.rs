@@ -4,7 +4,7 @@
 //! each step once the one before it is certified.
 
 use axum::http::Method;
-use freewheel_layered::SavedHeads;
+use freewheel_layered::{History, SavedHeads};
 use freewheel_model::{Hash, Layout, Origin, Vector};
 use freewheel_protocol::{Difference, Membership, SeriesId};
 use serde_json::json;
@@ -51,19 +51,22 @@ impl Prepared {
         let history = self.plan.survey.as_deref().filter(has_grown).map(|survey| &survey.history);
         (history.is_some() || !self.plan.stores.is_empty()).then(|| json!([history, self.plan.stores]))
     }
-}
 
-impl Client {
     /// For each step, a hash of the data that its heads follow from, which appending times does not change. There are none
     /// if the steps were not surveyed.
-    pub async fn data_up_to_each_step(&self, prepared: &Prepared) -> Vec<Hash> {
-        let Some((origin, grid)) = prepared.present_origin().zip(prepared.layout.grid) else { return Vec::new() };
-        let history = match &prepared.plan.survey {
-            // In one tile, since digests depend on the cut. What cannot be read is for its step to report.
-            _ if self.is_embedded() => read_history(origin.clone(), grid.whole(), true).await.unwrap_or_default().0.0,
-            Some(survey) => survey.history.0.clone(),
-            None => return Vec::new(),
-        };
+    pub fn surveyed_up_to_each_step(&self) -> Vec<Hash> {
+        self.plan.survey.as_ref().map(|it| Self::up_to_each_step(&it.origin, &it.history)).unwrap_or_default()
+    }
+
+    /// The same by reading the store here in one tile, since digests depend on the cut. What cannot be read is for its step
+    /// to report.
+    pub async fn read_up_to_each_step(&self, model: &Layered) -> Vec<Hash> {
+        let Some((origin, grid)) = self.present_origin().zip(self.layout.grid) else { return Vec::new() };
+        let here = Origin { store: model.origin.store.clone(), ..origin.clone() };
+        Self::up_to_each_step(origin, &read_history(here, grid.whole(), true).await.unwrap_or_default().0)
+    }
+
+    fn up_to_each_step(origin: &Origin, History(history): &History) -> Vec<Hash> {
         let timeless = Vec::from_iter(origin.variables.iter().filter(|(name, _)| !history.contains_key(*name)));
         let mut so_far = Hash::of(json!([timeless, origin.plan, origin.layers]).to_string().as_bytes());
         let add = |step: usize| {
@@ -73,7 +76,9 @@ impl Client {
         };
         (0..history.get("time").map_or(0, Vec::len)).map(add).collect()
     }
+}
 
+impl Client {
     pub async fn simulations(&self) -> Result<Vec<Simulation>> {
         self.ask(Call::get("/v1/simulations")).await
     }

@@ -81,7 +81,7 @@ impl<'a> Hearer<'a> {
                 match gaps.read(job.id, save).await? {
                     Ok(draft) => {
                         let content = (keeping.discard && !self.client.is_embedded()).then(|| vector_hash(job));
-                        out = keeping.publish(name, draft, job.id, content.as_slice(), None).await?;
+                        out = keeping.publish(name, draft, job.id, content.as_slice(), true, None).await?;
                     }
                     Err(why) => (refusal, self.exit) = (Some(why), Exit::NotCertified),
                 }

@@ -3,7 +3,7 @@
 use std::{cell::RefCell, mem::ManuallyDrop, path::PathBuf};
 
 use freewheel_api::{
-    Cut, KnownAs, Layered, Prepared, Progress, ReadBy, Saved, Source, TimeSlot,
+    Cut, ErrorKind, KnownAs, Layered, Prepared, Progress, ReadBy, Saved, Source, TimeSlot,
     json::{self, Job, Plan, Which},
 };
 use freewheel_layered::results::{Timetable, When};
@@ -13,6 +13,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::{
+    hearer::vector_hash,
     layered::open_zones,
     options::{Claim, JobOptions, Keeping, Outputs, open_layered, store_path, usual_name},
     shortfall,
@@ -206,11 +207,27 @@ impl Simulate {
         let identity = |data: Hash| Hash::of(json!([data, prepared.plan.stores]).to_string().as_bytes());
         let [simulation, as_it_is] = [first, prepared.present_origin()].map(|it| identity(content(it, &plan)));
         let kept = Vec::from_iter((0..times.len().max(1)).filter(|&step| plan.keeps(step, times.len())));
-        let so_far = if self.keeping.may_guard() { client.data_up_to_each_step(&prepared).await } else { Vec::new() };
+        let mut histories = Vec::new();
+        if self.keeping.may_guard() {
+            histories.push(prepared.surveyed_up_to_each_step());
+            if self.here || self.keeping.has_runs_here() {
+                histories.push(prepared.read_up_to_each_step(&model).await);
+            }
+        }
         let options = identity(content(None, &plan));
+        // Another cluster has other heads under the same number. Once they are deleted, nothing is solved anew from them.
+        let start = match self.from_job.filter(|_| self.keeping.may_guard()) {
+            Some(job) => match client.status(job).await {
+                Err(error) if error.kind == ErrorKind::NotFound => None,
+                found => Some(Some(vector_hash(&found?))),
+            },
+            None => Some(None),
+        };
         let claim = |step: usize| {
-            let so_far = so_far.get(step).map_or(as_it_is, |&data| Hash::of_list(&[data, options]));
-            Some(Claim { simulation, inputs: [as_it_is, so_far] })
+            let so_far = histories.iter().filter_map(|it| Some(Hash::of_list(&[*it.get(step)?, options])));
+            let started = |data| Some(start?.map_or(data, |heads| Hash::of_list(&[data, heads])));
+            let inputs = [as_it_is].into_iter().chain(so_far).filter_map(started).collect();
+            Some(Claim { simulation, inputs, is_here: self.here })
         };
         self.keeping.adopt(&Vec::from_iter(former.iter().map(|it| content(first, it))), content(first, &plan))?;
         self.keeping.check_may_write(kept.iter().map(|&step| (step.to_string(), claim(step))))?;
@@ -219,7 +236,6 @@ impl Simulate {
         contents.dedup();
         // A cluster never discards a steady state, which is its own last step.
         let signs = if self.here { self.keeping.discard } else { !times.is_empty() };
-        let contents = if signs { &contents[..] } else { &[] };
         let mut postponed = None;
         let states = kept.len();
         let hear = async |step: usize, job: &Job| {
@@ -270,7 +286,7 @@ impl Simulate {
                     }
                     None => {
                         let draft = self.keeping.draft(&step.to_string(), &reader).await?;
-                        self.keeping.publish(&step.to_string(), draft, job.id, contents, claim(step)).await?
+                        self.keeping.publish(&step.to_string(), draft, job.id, &contents, signs, claim(step)).await?
                     }
                 };
             }

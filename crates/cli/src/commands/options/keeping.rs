@@ -1,7 +1,7 @@
 //! What becomes of each result, where one command runs many jobs.
 
 use std::{
-    cell::RefCell,
+    cell::{Ref, RefCell},
     collections::{BTreeMap, BTreeSet},
     fs::{File, TryLockError},
     io::{ErrorKind, Seek},
@@ -63,27 +63,35 @@ impl Keeping {
     }
 
     /// Gives a job's draft its name, unless that would replace the only copy of another step. It first gets a receipt for
-    /// each of `contents`, which are of its heads, or of all that they follow from.
+    /// each of `contents`, which are of its heads, or of all that they follow from. One that takes a
+    /// discarded step's place takes over its guard, and is signed even if it is not `always_signed`.
     pub async fn publish(
         &self,
         name: &str,
         draft: Option<Draft>,
         job: u64,
         contents: &[Hash],
+        always_signed: bool,
         claim: Option<Claim>,
     ) -> Result<Option<PathBuf>> {
         let (Some(mut draft), Some(path), Some(receipts)) = (draft, self.file(name), self.receipts()) else {
             return Ok(None);
         };
         let file = hash_of(draft.file(), &path)?;
-        let (discarded_by, inputs) = claim.filter(|_| self.discard).map(|it| (it.simulation, it.inputs)).unzip();
-        let receipt = |&content| Receipt { job, content, file, discarded_by, is_kept: !self.discard, inputs };
+        let (claim, is_here) = (claim.as_ref(), claim.as_ref().is_some_and(|it| it.is_here));
         loop {
             let old = take_turn(&path).await?;
-            if let Some(old) = &old {
-                self.check_may_replace(old, &path, claim, Some(file))?;
-            }
-            Receipt::add_all(contents.iter().map(receipt), &receipts)
+            let heir_of = old.as_ref().map(|old| self.check_may_replace(old, &path, claim, Some(file))).transpose()?;
+            let heir_of = heir_of.flatten();
+            let inherits = heir_of.is_some() || claim.is_some() && self.owners().is_discarded(file);
+            let is_kept = !self.discard && !inherits;
+            let guard = claim.filter(|_| !is_kept);
+            let (discarded_by, inputs) = guard.map(|it| (it.simulation, it.inputs.clone())).unzip();
+            let receipt =
+                |&content| Receipt { job, content, file, discarded_by, is_kept, inputs: inputs.clone(), is_here };
+            let passed = heir_of.map(|old| self.owners().bequest(old, file, is_here)).unwrap_or_default();
+            let own = contents.iter().filter(|_| always_signed || inherits).map(receipt);
+            Receipt::add_all(passed.into_iter().chain(own), &receipts)
                 .trying_to(format_args!("write {}", receipts.display()))?;
             if old.is_some() {
                 draft.finish()?;
@@ -105,11 +113,12 @@ impl Keeping {
 
     /// Tells whether the folder has a job's result under some name, as it was signed for. So it does if there is no folder.
     pub fn has_saved(&self) -> impl Fn(&str, u64, Hash) -> bool {
-        let files = BTreeMap::from_iter(self.read_receipts().into_iter().map(|it| ((it.job, it.content), it.file)));
+        let signed = BTreeSet::from_iter(self.read_receipts().into_iter().map(|it| (it.job, it.content, it.file)));
+        let jobs = BTreeSet::from_iter(signed.iter().map(|&(job, content, _)| (job, content)));
         move |name, job, content| {
             let Some(path) = self.file(name) else { return true };
-            let is_intact = |&file: &Hash| File::open(path).and_then(Hash::of_stream).is_ok_and(|it| it == file);
-            files.get(&(job, content)).is_some_and(is_intact)
+            jobs.contains(&(job, content))
+                && File::open(path).and_then(Hash::of_stream).is_ok_and(|file| signed.contains(&(job, content, file)))
         }
     }
 
@@ -129,29 +138,46 @@ impl Keeping {
         self.receipts().is_some_and(|receipts| self.discard || receipts.exists())
     }
 
+    /// Whether any file was signed by a run with no cluster.
+    pub fn has_runs_here(&self) -> bool {
+        self.owners().has_runs_here()
+    }
+
     /// Refuses to write under these names if that would replace the only copy of a step of any other simulation than this.
     pub fn check_may_write(&self, names: impl IntoIterator<Item = (String, Option<Claim>)>) -> Result<()> {
         for (name, claim) in names {
             if let Some(path) = self.file(&name)
                 && let Some(old) = open_if_there(&path)?
             {
-                self.check_may_replace(&old, &path, claim, None)?;
+                self.check_may_replace(&old, &path, claim.as_ref(), None)?;
             }
         }
         Ok(())
     }
 
-    fn check_may_replace(&self, old: &File, path: &Path, claim: Option<Claim>, by: Option<Hash>) -> Result<()> {
-        let mut owners = self.owners.borrow_mut();
-        self.receipts().iter().for_each(|receipts| owners.catch_up(receipts));
-        if owners.has_discarders() && owners.guards(hash_of(old, path)?, claim, by) {
+    fn owners(&self) -> Ref<'_, Owners> {
+        self.receipts().iter().for_each(|receipts| self.owners.borrow_mut().catch_up(receipts));
+        self.owners.borrow()
+    }
+
+    /// Returns its hash if it is a discarded step, which is then the claimed one.
+    fn check_may_replace(
+        &self,
+        old: &File,
+        path: &Path,
+        claim: Option<&Claim>,
+        by: Option<Hash>,
+    ) -> Result<Option<Hash>> {
+        let owners = self.owners();
+        let old = owners.has_discarders().then(|| hash_of(old, path)).transpose()?;
+        if old.is_some_and(|old| owners.guards(old, claim, by)) {
             return Err(Failure::bad_input(format!(
                 "{} is from another simulation, which has discarded its steps, so it is not written over; remove those \
                  files, or give another folder",
                 path.display()
             )));
         }
-        Ok(())
+        Ok(old.filter(|&old| owners.is_discarded(old)))
     }
 
     /// Refuses to write under these names if that would replace a discarded step which led to this job's heads.

@@ -11,7 +11,7 @@ use freewheel_model::Hash;
 use serde::{Deserialize, Serialize};
 
 /// Says whose result a file in the folder is, which its name cannot: another run may have written there too.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Receipt {
     pub job: u64,
     /// Tells the job from any of another cluster, which may have the same number.
@@ -25,16 +25,19 @@ pub struct Receipt {
     pub is_kept: bool,
     /// As in [`Claim`]. Up to format 10 they were not recorded.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub inputs: Option<[Hash; 2]>,
+    pub inputs: Option<Vec<Hash>>,
+    /// It was solved with no cluster, so its job is gone.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_here: bool,
 }
 
 /// What a simulation knows the file of one of its steps by.
-#[derive(Clone, Copy)]
 pub struct Claim {
     /// Of its options, its start and its store as first loaded. Two that have since grown apart share it.
     pub simulation: Hash,
-    /// The same with the store as it is now, and with only its values up to this step. Either settles the heads.
-    pub inputs: [Hash; 2],
+    /// The same with the store as it is now, and with only its values up to this step. Any one settles the heads.
+    pub inputs: Vec<Hash>,
+    pub is_here: bool,
 }
 
 /// The receipts so far, by the hashes of their files.
@@ -85,16 +88,44 @@ impl Owners {
         !self.discarders.is_empty()
     }
 
+    pub fn has_runs_here(&self) -> bool {
+        self.by_file.values().flatten().any(|it| it.is_here)
+    }
+
+    fn receipts_of(&self, file: Hash) -> &[Receipt] {
+        self.by_file.get(&file).map_or(&[], Vec::as_slice)
+    }
+
+    fn owner(&self, receipt: &Receipt) -> Option<Hash> {
+        receipt.discarded_by.or(self.discarders.get(&receipt.content).copied().filter(|_| !receipt.is_kept))
+    }
+
+    /// No later receipt undoes this: steps may have the same bytes, and two commands may write one step at once.
+    pub fn is_discarded(&self, file: Hash) -> bool {
+        self.receipts_of(file).iter().any(|it| self.owner(it).is_some())
+    }
+
     /// Whether this file is the only copy of a step other than the claimed one. What is to replace it may not be known yet,
     /// and a simulation that goes on replaces few of its files, so until then it has the benefit of the doubt.
-    pub fn guards(&self, file: Hash, claim: Option<Claim>, replacement: Option<Hash>) -> bool {
-        let receipts = self.by_file.get(&file).map_or(&[][..], Vec::as_slice);
-        let owner =
-            |it: &Receipt| it.discarded_by.or(self.discarders.get(&it.content).copied().filter(|_| !it.is_kept));
-        let Some(owner) = receipts.last().and_then(owner) else { return false };
-        let mut known = receipts.iter().filter_map(|it| it.inputs).flatten().chain([owner]);
-        !claim.is_some_and(|Claim { simulation, inputs }| {
-            known.any(|it| inputs.contains(&it)) || owner == simulation && replacement.is_none_or(|it| it == file)
-        })
+    pub fn guards(&self, file: Hash, claim: Option<&Claim>, replacement: Option<Hash>) -> bool {
+        let is_claimed = |receipt: &Receipt| {
+            let (Some(claim), Some(owner)) = (claim, self.owner(receipt)) else { return false };
+            receipt.inputs.as_deref().unwrap_or(&[owner]).iter().any(|it| claim.inputs.contains(it))
+                || owner == claim.simulation && replacement.is_none_or(|it| it == file)
+        };
+        self.is_discarded(file) && !self.receipts_of(file).iter().any(is_claimed)
+    }
+
+    /// The receipts that pass to a file which has the same heads in other bytes, so that whoever wrote the old one can go
+    /// on. Of runs here the last is enough, since each solves every step.
+    pub fn bequest(&self, old: Hash, file: Hash, is_here: bool) -> Vec<Receipt> {
+        let mut passed = Vec::new();
+        for receipt in self.receipts_of(old).iter().filter(|it| !(is_here && it.is_here)) {
+            let receipt = Receipt { file, ..receipt.clone() };
+            if !passed.contains(&receipt) && !self.receipts_of(file).contains(&receipt) {
+                passed.push(receipt);
+            }
+        }
+        passed
     }
 }
