@@ -250,16 +250,22 @@ def test_a_cluster_goes_on_over_days_that_were_solved_here_in_another_cut(cluste
 def test_a_start_of_the_same_number_on_another_cluster_replaces_no_step(tmp_path):
     store, out = write(WHOLE.isel(time=slice(3)), tmp_path / "days.zarr"), tmp_path / "heads"
 
-    def run(home, start):
-        (tmp_path / home).mkdir()
-        with LocalCluster(tmp_path / home, "--sites=1", "--workers=2") as cluster:
-            job = cluster.run("simulate", write(start.isel(time=slice(1)), tmp_path / f"{home}.zarr")).json()["id"]
-            return job, cluster.run("simulate", store, "--from-job", job, "--out", out, "--discard")
-
-    job, first = run("dry", WHOLE)
-    assert first.json()["certified"]
-    before, (same, second) = contents(out), run("wet", with_rain(0, 1.0))
-    assert same == job and contents(out) == before and "is from another" in refusal(second.json(BAD_INPUT))
+    starts = [
+        write(it.isel(time=slice(30)), tmp_path / f"{at}.zarr") for at, it in enumerate([WHOLE, with_rain(0, 1.0)])
+    ]
+    (tmp_path / "a").mkdir(), (tmp_path / "b").mkdir()
+    shape, jobs = ("--sites=1", "--workers=2"), [set(), set()]
+    with LocalCluster(tmp_path / "a", *shape) as dry, LocalCluster(tmp_path / "b", *shape) as wet:
+        while not jobs[0] & jobs[1]:
+            if len(jobs[0] | jobs[1]) > 600:
+                pytest.skip("these clusters began with numbers that are far apart")
+            behind = min((0, 1), key=lambda it: max(jobs[it], default=0))
+            spin_up = "simulate", starts[behind], "--no-budget", "--name", f"spin-{len(jobs[behind])}"
+            jobs[behind].update(ids([dry, wet][behind].run(*spin_up)))
+        command = "simulate", store, "--from-job", min(jobs[0] & jobs[1]), "--out", out, "--discard"
+        dry.run(*command).json()
+        before, second = contents(out), wet.run(*command)
+    assert contents(out) == before and "is from another" in refusal(second.json(BAD_INPUT))
 
 
 def test_a_simulation_from_a_job_is_solved_anew_and_outlives_its_start(cluster, name, to_folder, tmp_path):

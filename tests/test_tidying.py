@@ -271,16 +271,18 @@ def test_another_clusters_files_are_not_taken_for_the_discarded_steps_of_a_serie
 
 @pytest.mark.parametrize("options", [[], ["--send"]], ids=["by the cluster", "by the client"])
 def test_nor_for_those_of_a_simulation(cluster, name, tmp_path, options):
-    def run(rain):
+    def run(rain, keeping=("--discard",)):
         store = tmp_path / f"{rain}.zarr"
         if not store.exists():
             write(through([1, 2, 3], valley(rain=rain)), store)
-        return cluster.run("simulate", store, "--name", f"{name}-{rain}", "--discard", "--out", out, *options)
+        return cluster.run("simulate", store, "--name", f"{name}-{rain}", *keeping, "--out", out, *options)
 
     out = tmp_path / "heads"
     first, heads = run(1e-3).lines, np.load(out / "0.npy")
     assert ids(run(1e-3)) == [first[-1]["id"]]
-    run(5e-3)
+    for file in out.glob("*.npy"):
+        file.unlink()
+    assert len(ids(run(5e-3, keeping=()))) == 3
     renumber_receipts(out, first)
     again = run(1e-3)
     if options:
