@@ -1,8 +1,10 @@
 """Old jobs cost etcd next to nothing, and are still all that they were."""
 
+import json
 import re
 import shutil
 import time
+from collections import Counter
 
 import numpy as np
 import pytest
@@ -106,6 +108,30 @@ def test_an_archived_result_whose_manifest_is_lost_is_read_by_the_names_of_its_b
             path.unlink()
         site.up().json()
         assert site.run("verify", job["id"]).json()["verified"]
+
+
+def test_archived_results_of_edited_models_are_read_and_repaired_after_a_staggered_start(tmp_path):
+    def copies():
+        return Counter(path.name for path in site.folder.glob(f"worker*/data/blobs/{job['snapshot']}-*"))
+
+    with OperatedCluster(tmp_path, "--sites=1", "--workers=3") as site:
+        site.run("load", "basin:side=30", "--blocks", 12).json()
+        for more in 5, 6:
+            (edits := tmp_path / "edits.json").write_text(json.dumps([{"unknown": 8, "add_diagonal": more}]))
+            job = site.run("submit", "basin", "--edits", edits, "--wait").json()
+        nights = [site.run("submit", "basin", "--night", night, "--wait").json() for night in range(1 + RECENT)]
+        in_etcd = re.compile(rf"manifest.*\D0*({job['snapshot']}|{nights[0]['snapshot']})$")
+        wait_until(lambda: not any(map(in_etcd.search, site.records())), "all that is due to be archived")
+        site.stop(*site.workers)
+        site.start("worker0")
+        wait_until(lambda: "waiting for more machines to start" in site.log("worker0"), "it to take office alone")
+        site.up().json()
+        assert site.run("verify", job["id"]).json()["verified"]
+        blobs = set(copies())
+        site.stop("worker2")
+        shutil.rmtree(site.data("worker2"))
+        site.up().json()
+        wait_until(lambda: all(copies()[blob] >= 2 for blob in blobs), "its copies to be made again")
 
 
 def test_an_archived_result_that_rots_is_reported_as_lost_and_deleting_it_frees_the_disks(cluster, folder, jobs):

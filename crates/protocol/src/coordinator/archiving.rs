@@ -35,7 +35,8 @@ pub(super) struct Archiving {
     pub list: Arc<Archive>,
     listed: Vec<ArchiveIndex>,
     /// The committed index that the cares were drawn up from, and the rank that it gives each model's rows.
-    cared_for: ArchiveIndex,
+    /// Absent once the [stand-ins](super::resting) have been chosen anew, since the list and the cares name those.
+    pub cared_for: Option<ArchiveIndex>,
     pub ranks: BTreeMap<ModelId, Rank>,
     /// The latest in which it has looked for news.
     compared: Arc<Deletions>,
@@ -98,10 +99,11 @@ impl Coordinator {
     pub(super) fn list_archive(&mut self, working: &BTreeSet<u64>) {
         let Archiving { list, listed, compared, cared_for, ranks, .. } = &mut self.archiving;
         let indexes = || self.ledger.possible_catalogs().map(|catalog| &catalog.archive);
+        let is_outdated = cared_for.as_ref() != Some(&self.ledger.agreed.archive);
         let mut datasets = list.datasets.clone();
         if !indexes().all(|index| listed.contains(index))
             || !listed.iter().all(|it| indexes().any(|index| index == it))
-            || *cared_for != self.ledger.agreed.archive
+            || is_outdated
         {
             *listed = indexes().cloned().collect();
             listed.dedup();
@@ -114,9 +116,9 @@ impl Coordinator {
             }
         }
         let mut cares = list.cares.clone();
-        if *cared_for != self.ledger.agreed.archive {
+        if is_outdated {
             let Cares { datasets, models } = Cares::of_archive(&self.ledger.agreed, &self.resting);
-            (cares, *ranks, *cared_for) = (Arc::new(datasets), models, self.ledger.agreed.archive.clone());
+            (cares, *ranks, *cared_for) = (Arc::new(datasets), models, Some(self.ledger.agreed.archive.clone()));
         }
         let below = datasets.last_key_value().map_or(0, |(last, _)| last.0 + 1).max(self.first_number);
         let (spared, deleted) = (working.range(..below).copied().collect(), self.ledger.agreed.deletions.clone());

@@ -58,6 +58,7 @@ impl Coordinator {
         if resting.edition.replace(ledger.edition()) != Some(ledger.edition()) {
             if resting.index != ledger.agreed.archive {
                 resting.choose_stand_ins(&ledger.agreed);
+                self.archiving.cared_for = None;
             }
             let restless = ledger.possible_catalogs().flat_map(|catalog| {
                 let mut may_rest = in_step_with(resting.stand_ins.keys());
