@@ -89,6 +89,20 @@ def test_a_site_of_three_with_one_dead_goes_on_working_after_a_drain_has_failed(
         cluster.run("submit", "basin", "--night", 1, "--wait").json()
 
 
+@pytest.mark.parametrize("ailment", ["full", "hung"])
+def test_a_site_of_three_with_a_sick_disk_goes_on_working_after_a_drain_has_failed(tmp_path, ailment):
+    with OneSite(tmp_path, "abc") as site:
+        site.solve()
+        _, sick, leaver = site.workers
+        sick.sicken_disk(ailment)
+        job = site.run("submit", "basin", "--night", 1, "--wait").json()
+        wait_until(lambda: any(it["trouble"] for it in site.view().get("workers", [])), "the disk to be found sick")
+        site.run("drain", leaver.machine, "--patience", 5).json(1)
+        assert site.verifies(site.run("submit", "basin", "--night", 2, "--wait").json())
+        sick.sicken_disk(None)
+        assert leaver.process.wait(120) == 0 and site.verifies(job)
+
+
 def test_of_three_machines_that_drain_at_once_one_leaves_and_the_others_go_on_working(tmp_path):
     with OneSite(tmp_path, "abc") as site, ThreadPoolExecutor(3) as threads:
         job = site.solve()

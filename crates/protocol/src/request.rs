@@ -532,6 +532,8 @@ pub struct WorkerView {
     /// Datasets on its disk that are neither in the catalog nor recorded as deleted.
     pub unclaimed: u32,
     pub trouble: Option<String>,
+    /// Its disk is not full, failing or hung.
+    pub can_store: bool,
     /// Why its lead has set it aside.
     pub aside: Option<String>,
     /// The peers that it reaches only through a third worker.

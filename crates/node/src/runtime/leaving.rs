@@ -19,7 +19,7 @@ impl Handle {
         let mut is_needed = self.is_needed_beside(|_| true).await == Some(true);
         loop {
             if is_needed {
-                tracing::warn!("the drain is put off, until the site has two other machines at work");
+                tracing::warn!("the drain is put off, until the site has two other machines that can store its data");
             }
             while is_needed {
                 sleep(BETWEEN_LOOKS).await;
@@ -40,12 +40,12 @@ impl Handle {
         }
     }
 
-    /// Whether the living workers that are to stay are on too few machines to take its data, if its lead answers.
+    /// Whether the workers that can take its data, and are to stay, are on too few machines, if its lead answers.
     async fn is_needed_beside(&self, stays: impl Fn(&WorkerView) -> bool) -> Option<bool> {
         let own = self.config();
         let reply = self.ask(Request::Workers { site: own.site.clone() }, BETWEEN_LOOKS).await;
         let Ok(Reply::Workers(workers, _)) = reply else { return None };
-        let others = workers.iter().filter(|it| it.alive && it.machine != own.machine && stays(it));
+        let others = workers.iter().filter(|it| it.alive && it.can_store && it.machine != own.machine && stays(it));
         Some(BTreeSet::from_iter(others.map(|it| &it.machine)).len() < own.copies && self.has_any_blob())
     }
 }

@@ -54,6 +54,7 @@ impl Lead {
                 trouble: (self.obstacle_to_leaving(now, id, post).or_else(|| self.trouble_of(now, id, profile)))
                     .or_else(|| profile.has_unreadable_blobs.then(|| UNREADABLE.into()))
                     .or_else(|| profile.room.lessons.iter().find(|it| it.teacher == Teacher::Kills).map(killed)),
+                can_store: self.trouble_of(now, id, profile).is_none(),
                 aside: self.members.aside.get(&id).map(ToString::to_string),
                 detours: profile.detours.iter().copied().filter(|_| alive).collect(),
                 progress: pulse.iter().flat_map(|pulse| pulse.blocks.clone()).collect(),
