@@ -7,6 +7,7 @@ import numpy as np
 from lab import wait_until
 from local_cluster import LocalCluster
 from one_site import OneSite
+from operated_cluster import OperatedCluster
 from support import BAD_INPUT, aquifer, relative_residual, save_system, with_rotten_values
 
 A, B = aquifer()
@@ -48,6 +49,19 @@ def test_a_result_with_every_copy_rotten_is_reported_as_lost(tmp_path):
         assert loss["for_good"] and 1 in loss["blocks"]
         problems = [problem for finding in cluster.run("doctor").json(1) for problem in finding["problems"]]
         assert any(f"the result of job {job['id']} is lost" in problem for problem in problems)
+
+
+def test_the_doctor_names_a_lost_result_while_etcd_is_down(tmp_path):
+    with OperatedCluster(tmp_path, "--sites=1", "--workers=2") as cluster:
+        cluster.run("load", save_system(tmp_path / "aquifer", A, B), "--blocks", 2).json()
+        job = cluster.run("submit", "aquifer", "--wait").json()
+        for path in cluster.folder.glob(f"worker*/data/blobs/{job['snapshot']}-1-*"):
+            path.write_bytes(with_rotten_values(path.read_bytes()))
+        assert cluster.call("GET", f"/v1/jobs/{job['id']}/values")[0] == 507
+        wait_until(lambda: any(it["for_good"] for it in cluster.ask("GET", "/v1/losses")), "the loss to be told")
+        cluster.stop("etcd0")
+        problems = [problem for finding in cluster.run("doctor").json(1) for problem in finding["problems"]]
+        assert any(f"the result of job {job['id']} has no copy" in problem for problem in problems), problems
 
 
 def test_a_read_gives_up_on_disks_that_hang(tmp_path):

@@ -87,8 +87,14 @@ pub(super) async fn survey(gateway: &Gateway) -> Result<Cluster> {
 /// The models and results that have blocks without a copy. A copy that has rotted counts until it is read or scrubbed.
 #[utoipa::path(get, path = "/v1/losses", tag = "cluster", responses((status = 200, body = Vec<Loss>)))]
 async fn losses(State(gateway): Worker) -> Result<Json<Vec<Loss>>> {
-    let losses = gateway.losses().await?;
-    let roster = if losses.iter().any(|loss| loss.is_for_good) { gateway.roster().await? } else { Vec::new() };
+    let (mut losses, mut roster) = (gateway.losses().await?, Vec::new());
+    if losses.iter().any(|loss| loss.is_for_good) {
+        match gateway.roster().await {
+            Ok(found) => roster = found,
+            // Only etcd knows whether a disk is just unmounted.
+            _ => losses.iter_mut().for_each(|loss| loss.is_for_good = false),
+        }
+    }
     Ok(Json(losses.into_iter().map(|loss| Loss::new(loss, &roster)).collect()))
 }
 
