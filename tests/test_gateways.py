@@ -71,13 +71,18 @@ def test_a_service_that_is_told_the_wrong_site_takes_nobodys_place(sites, servic
     sites.wait_for_workers()
 
 
-@pytest.mark.xfail(strict=True, raises=Breach, reason="N707: only its twin's answer shows that it is at the wrong site")
-def test_nor_does_a_worker_whose_twin_is_down(tmp_path):
+SILENCE = pytest.mark.xfail(strict=True, raises=Breach, reason="N707: only a gateway can show that its site is wrong")
+
+
+@pytest.mark.parametrize("has_gateways", [True, pytest.param(False, marks=SILENCE)])
+def test_nor_does_a_worker_whose_twin_is_down(tmp_path, has_gateways):
     with Trial("users", 0, True, None).consortium() as sites, (log := tmp_path / "log").open("w") as output:
         shutil.copy(sites.file, tmp_path)
         (tmp_path / "credentials").symlink_to(sites.credentials)
         (twin,) = (it for it in sites.workers if it.site == 0 and it.address == sites.workers[3].address)
         twin.kill(), sites.workers[3].kill()
+        for gateway in (it for it in sites.gateways if it.site == 0 and not has_gateways):
+            gateway.kill()
         command = sites.command(0, "worker", "--cluster", tmp_path / sites.file.name)
         impostor = sites.workers[3].spawn(command, stdout=output, stderr=output)
         try:

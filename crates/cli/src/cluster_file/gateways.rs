@@ -61,13 +61,21 @@ pub fn known_as(gateways: &GatewayMap, site: &str, address: SocketAddr) -> Resul
 pub async fn check_is_ours(address: SocketAddr, gateways: &GatewayMap, credentials: &Credentials) -> Result<()> {
     let Some(site) = gateways.home.as_ref().filter(|_| is_alias(address)) else { return Ok(()) };
     let from_outside = credentials.clone().through(&GatewayMap { home: None, ..gateways.clone() });
-    match timeout(OWNERS_TIME, from_outside.routes().connect(address)).await {
-        Ok(Ok(_)) => Err(Failure::bad_input(format!(
-            "another machine answers at {} in {site}; --site or FREEWHEEL_SITE must be the site that this one is in",
-            inside(address)
-        ))),
-        _ => Ok(()),
+    let call = async || timeout(OWNERS_TIME, from_outside.routes().connect(address)).await?.map(drop);
+    let is_refusal = |error: std::io::Error| error.kind() == std::io::ErrorKind::ConnectionRefused;
+    let mut sign = "another machine answers";
+    if let Err(error) = call().await {
+        // A machine that refuses the call even while this one listens is another.
+        let listener = tokio::net::TcpListener::bind(inside(address)).await;
+        if !(is_refusal(error) && listener.is_ok() && call().await.is_err_and(is_refusal)) {
+            return Ok(());
+        }
+        sign = "another machine, or a firewall, refuses the gateway's calls";
     }
+    Err(Failure::bad_input(format!(
+        "{sign} at {} in {site}; --site or FREEWHEEL_SITE must be the site that this one is in",
+        inside(address)
+    )))
 }
 
 fn needs_ipv4(site: &str, host: &str) -> String {
