@@ -106,16 +106,20 @@ def test_one_that_was_moved_to_a_disk_with_no_room_for_two_folders_starts(sites,
     assert [sites.solve()] == sites.jobs()
 
 
-@pytest.mark.xfail(strict=True, raises=Breach, reason="N704: nothing in the folders shows that they are old")
-@pytest.mark.parametrize("old", ["left behind", "unstamped", "all"])
+AS_IF_MOVED = pytest.mark.xfail(strict=True, raises=Breach, reason="N704: copies of most members start")
+
+
+@pytest.mark.parametrize("old", ["left behind", "unstamped", "format 9", pytest.param("all", marks=AS_IF_MOVED)])
 def test_nor_does_an_old_folder_that_bears_no_sign_of_it(sites, tmp_path, old):  # noqa: F811
-    """A folder that a move has left behind is as one on a disk that was put back from an image."""
+    """A folder that a move has left behind is as one on a data disk that was put back from an image."""
     folders, deleted = [tmp_path / f"data/etcd-{it}" for it in ("abc" if old == "all" else "c")], sites.solve()
     sites.stop(A, B, C, *"cf")
     for folder in folders:
         shutil.copytree(folder, copy := tmp_path / folder.name)
         if old != "all":
             (copy / "member/stamp").unlink()
+        if old == "format 9":
+            (copy / "member/anchor").unlink()
         if old == "left behind":
             folder.rename(tmp_path / "swap"), copy.rename(folder), (tmp_path / "swap").rename(copy)
     sites.start(A, C)

@@ -26,3 +26,12 @@ And a copy follows a working leader as it is, and so could vote before it has ca
 | One of five waits for all the others | Two moved members, which waited for each other when it was so |
 
 For an image, [no rule can work](../founding-etcd.md#what-no-member-can-know).
+
+**What was built.** The first cure, turned round. A member notes beside its credentials each anchor that it has *run on from*, and not the latest one (`SpentAnchors` in `node/src/etcd/copied.rs`).
+A folder with such an anchor, or with none where the member has had one, is a copy. A run on an empty folder spends nothing of the true one, so that starts when it is mounted again.
+That closes the first two cases, whose tests now pass.
+
+**Cost.** The member's unit may write in the folder of credentials, a line for each start. A move that is taken back after a start counts as a copy. So does a true folder from before format 10 that was not mounted at the member's first start on this format.
+
+**What is left.** An image that has the old note too, or is from the member's last run; credentials that are read-only; and copies of most members, which is still the test's expected failure.
+The note could tell most of those from a move. But a start on a copy spends the anchor that it shares with its original, so that rule would refuse the true folders when they are brought back. It was not built.

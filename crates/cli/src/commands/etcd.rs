@@ -11,8 +11,8 @@ use std::{
 use freewheel_node::{
     Credentials,
     etcd::{
-        Entrance, Member, admit_newcomer, check_returner, check_version, has_run_in, hold_back_a_copy, is_a_copy,
-        is_set_aside, make_room, replace_member, stamp_as_the_original,
+        Entrance, Member, SpentAnchors, admit_newcomer, check_returner, check_version, has_run_in, hold_back_a_copy,
+        is_a_copy, is_set_aside, make_room, replace_member,
     },
     gateways::{Forwarder, inside},
 };
@@ -67,6 +67,12 @@ impl Etcd {
         let (member, folder) = file.member(self.site.or(gateways.home).as_deref())?;
         let gateways = file.gateways(Some(&member.name))?;
         let (program, credentials) = (find_etcd()?, Credentials::load(&file.credentials)?.through(&gateways));
+        let spent = SpentAnchors::new(&credentials, &member, &folder);
+        if has_run_in(&folder)
+            && let Err(error) = spent.expose_an_old_folder()
+        {
+            return Err(Failure::failed(format!("cannot write to {}: {error}", folder.display())));
+        }
         if !self.replace && has_run_in(&folder) && is_a_copy(&folder) {
             let (members, all) = (file.known_members()?.0, file.etcd_hosts().count());
             hold_back_a_copy(&credentials, &members, all, &member, &folder, |why| display::warn(why)).await?;
@@ -91,7 +97,7 @@ impl Etcd {
             check_returner(&credentials, &members, &member, &folder).await?;
             (Entrance::Joining, members)
         };
-        if let Err(error) = stamp_as_the_original(&folder) {
+        if let Err(error) = spent.begin_a_run() {
             display::warn(format!("cannot write to {}: {error}", folder.display()));
         }
         let arguments = member.arguments(&members, &folder, &credentials, entrance);

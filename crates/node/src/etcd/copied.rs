@@ -2,6 +2,9 @@
 //!
 //! A copy may lack what the member has since voted for and acknowledged. Its bytes cannot show that, but no program can
 //! copy the time at which a file was created. So the folder has an empty *anchor*, and a *stamp* with that time.
+//!
+//! The folder that a move left behind has both. So each anchor from which the member has run on is noted as *spent*,
+//! beside the credentials. A run on an empty folder spends nothing of a true one that is only unmounted.
 
 use std::{
     fs::{self, File},
@@ -11,6 +14,7 @@ use std::{
 };
 
 use super::member::{STATE, files_in};
+use crate::Credentials;
 
 const ANCHOR: &str = "anchor";
 const SET_ASIDE: &str = "member.set-aside-";
@@ -33,7 +37,7 @@ pub fn is_a_copy(folder: &Path) -> bool {
 
 /// For a folder in which the member is about to run. Each run has a new anchor, which shows an earlier run's files that are
 /// written over these in place.
-pub fn stamp_as_the_original(folder: &Path) -> io::Result<()> {
+fn stamp_as_the_original(folder: &Path) -> io::Result<()> {
     let (state, stamp) = (folder.join(STATE), stamp_in(folder));
     freewheel_model::create_folder(&state, 0o700)?;
     let mut stamp = File::create(stamp)?;
@@ -42,6 +46,50 @@ pub fn stamp_as_the_original(folder: &Path) -> io::Result<()> {
     File::create(state.join(ANCHOR))?.sync_all()?;
     File::open(state)?.sync_all()?;
     stamp.write_all(time_of_the_anchor(folder)?.as_bytes()).and_then(|()| stamp.sync_all())
+}
+
+/// The note of one member's spent anchors. Each goes by its time of writing, which a move keeps.
+pub struct SpentAnchors {
+    note: PathBuf,
+    folder: PathBuf,
+    member: String,
+}
+
+impl SpentAnchors {
+    pub fn new(credentials: &Credentials, member: &super::Member, folder: &Path) -> Self {
+        let member = format!("{:?} {} ", member.name, member.peer);
+        Self { note: credentials.folder().join("spent-anchors"), folder: folder.into(), member }
+    }
+
+    /// Makes a folder [a copy](is_a_copy) if its anchor is spent, or if it is from before its member had any.
+    /// The new anchor lets its operator vouch for it as for any other.
+    pub fn expose_an_old_folder(&self) -> io::Result<()> {
+        let (note, line) = (fs::read_to_string(&self.note).unwrap_or_default(), self.line());
+        if !note.contains(line.as_ref().unwrap_or(&self.member)) {
+            return Ok(());
+        }
+        let mut stamp = File::create(stamp_in(&self.folder))?;
+        stamp.write_all(b"spent\n").and_then(|()| stamp.sync_all())?;
+        File::create(self.folder.join(STATE).join(ANCHOR))?.set_modified(SystemTime::now())
+    }
+
+    /// For a member that is about to run. The folder has its new anchor first, so no crash leaves it with a spent one.
+    pub fn begin_a_run(&self) -> io::Result<()> {
+        let spent = self.line().unwrap_or_else(|| format!("{}none\n", self.member));
+        stamp_as_the_original(&self.folder)?;
+        // A coarse clock can give both the same time, and credentials may be read-only.
+        if self.line().as_ref() != Some(&spent)
+            && let Ok(mut note) = File::options().append(true).create(true).open(&self.note)
+        {
+            _ = note.write_all(spent.as_bytes()).and_then(|()| note.sync_all());
+        }
+        Ok(())
+    }
+
+    fn line(&self) -> Option<String> {
+        let written = self.folder.join(STATE).join(ANCHOR).metadata().ok()?.modified().ok()?;
+        Some(format!("{}{}\n", self.member, written.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos()))
+    }
 }
 
 /// Of its creation and its writing. That of its inode's last change would take `chown` for a copy.

@@ -33,7 +33,7 @@ use std::{
     time::Duration,
 };
 
-pub use copied::{is_a_copy, is_set_aside, stamp_as_the_original};
+pub use copied::{SpentAnchors, is_a_copy, is_set_aside};
 pub use fitness::{check_version, holds_a_cluster};
 pub use founded::Founded;
 pub(crate) use founded::await_every_machine;
