@@ -149,6 +149,14 @@ def test_folders_may_be_moved_to_other_disks(sites, tmp_path):  # noqa: F811
     assert sites.jobs() == [job]
 
 
+def test_a_start_that_was_cut_off_between_two_anchors_makes_no_copy(sites, tmp_path):  # noqa: F811
+    job, state = sites.solve(), tmp_path / "data/etcd-a/member"
+    sites.stop(A, B, C)
+    (state / "stamp").write_text(""), (state / "anchor").unlink()
+    sites.start(A, B)
+    assert sites.jobs() == [job]
+
+
 def test_a_change_of_owner_makes_no_copy(sites, tmp_path):  # noqa: F811
     job = sites.solve()
     sites.stop(A, B, C)

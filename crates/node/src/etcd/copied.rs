@@ -65,7 +65,9 @@ impl SpentAnchors {
     /// The new anchor lets its operator vouch for it as for any other.
     pub fn expose_an_old_folder(&self) -> io::Result<()> {
         let (note, line) = (fs::read_to_string(&self.note).unwrap_or_default(), self.line());
-        if !note.contains(line.as_ref().unwrap_or(&self.member)) {
+        // A start that was cut off, or met a full disk, may have left an empty stamp and no anchor.
+        let was_cut_off = line.is_none() && stamp_in(&self.folder).metadata().is_ok_and(|it| it.len() == 0);
+        if was_cut_off || !note.contains(line.as_ref().unwrap_or(&self.member)) {
             return Ok(());
         }
         let mut stamp = File::create(stamp_in(&self.folder))?;
