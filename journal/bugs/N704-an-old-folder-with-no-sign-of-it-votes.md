@@ -29,7 +29,7 @@ For an image, [no rule can work](../founding-etcd.md#what-no-member-can-know).
 
 **What was built.** The first cure, turned round. A member notes beside its credentials each anchor that it has *run on from*, and not the latest one (`SpentAnchors` in `node/src/etcd/copied.rs`).
 A folder with such an anchor, or with none where the member has had one, is a copy. A run on an empty folder spends nothing of the true one, so that starts when it is mounted again.
-That closes the first two cases, whose tests now pass.
+That closes the first two cases, whose tests now pass. A start that was cut off between two anchors is known by its empty stamp, and makes no copy.
 
 **Cost.** The member's unit may write in the folder of credentials, a line for each start. A move that is taken back after a start counts as a copy. So does a true folder from before format 10 that was not mounted at the member's first start on this format.
 
