@@ -10,4 +10,7 @@ Tests: none. It showed in 1 run of 3 of `bench/nightly --workers 1000 --blocks 8
 
 **Cause.** Not known. Three runs cannot tell whether it is new.
 
-**Tried.** Nothing.
+**Tried.** Three workers whose every `fsync` takes 2.5 or 5 s give the same message, in two ways. One is [N743](N743-a-watcher-chases-the-newest-version.md), which is fixed. In the other a single version takes longer to be witnessed than the client's patience, which is what that limit is for.
+By reading, a site's witnesses include every worker that is alive and whose disk seems well, so of 1,000 on one machine the most starved sets the pace. The run was not repeated, so it is not known which of the two it met.
+
+**What is left.** By reading, N743's chase can still use up the patience of any other command, and of a watcher whose own job is quiet while others change the catalog.

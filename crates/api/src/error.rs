@@ -14,6 +14,8 @@ use utoipa::ToSchema;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
+const UNCONFIRMED: &str = ". They have yet to confirm the job's version ";
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
 #[error("{message}")]
 pub struct Error {
@@ -109,6 +111,15 @@ impl Error {
     /// Whether the cluster is going to move the model to other sites, after which its name will mean a twin.
     pub(crate) fn promises_a_move(&self) -> bool {
         self.is_passing() && self.message.ends_with(Refusal::WILL_MOVE)
+    }
+
+    /// For a watcher, who can tell from two of these that the job goes on although no news of it gets through.
+    pub(crate) fn with_unconfirmed_version(self, version: u64) -> Self {
+        Self::new(self.kind, format!("{self}{UNCONFIRMED}{version}"))
+    }
+
+    pub(crate) fn unconfirmed_version(&self) -> Option<u64> {
+        self.message.rsplit_once(UNCONFIRMED).filter(|_| self.is_passing())?.1.parse().ok()
     }
 
     /// Whether asking again, perhaps of another worker, may help.

@@ -17,6 +17,8 @@ pub(super) struct Patience {
     pause: Duration,
     /// The latest two errors that differ, the later first.
     errors: [Option<String>; 2],
+    /// The highest version that errors have [named](Error::unconfirmed_version).
+    unconfirmed: Option<u64>,
 }
 
 impl Patience {
@@ -33,6 +35,7 @@ impl Patience {
             has_failed: false,
             pause: Self::FIRST_PAUSE,
             errors: Default::default(),
+            unconfirmed: None,
         }
     }
 
@@ -46,6 +49,12 @@ impl Patience {
         if !error.is_passing() {
             return Err(error);
         }
+        // A job whose record goes on changing is at work, however far the disks are behind.
+        let unconfirmed = self.unconfirmed.max(error.unconfirmed_version());
+        if self.unconfirmed.is_some() && unconfirmed > self.unconfirmed {
+            self.renew();
+        }
+        self.unconfirmed = unconfirmed;
         if let Some(tell) = self.on_a_move.filter(|_| error.promises_a_move() && self.limit >= DEFAULT_PATIENCE) {
             let why = error.message.trim_end_matches(Refusal::WILL_MOVE);
             tell(&format!("{why}Waiting for it to return, or for the cluster to move the model"));
@@ -111,6 +120,16 @@ mod tests {
         patience.limit = Duration::ZERO;
         let error = patience.endure(Error::unavailable("unreachable")).await.unwrap_err();
         assert!(error.to_string().ends_with("unreachable. Before that: no room"), "{error}");
+    }
+
+    #[tokio::test]
+    async fn a_job_is_waited_for_only_while_its_unconfirmed_version_rises() {
+        let mut patience = Patience::new(Duration::from_secs(60));
+        for (version, goes_on) in [(3, true), (4, true), (9, true), (8, false), (9, false)] {
+            let error = Error::from(Refusal::Unwitnessed).with_unconfirmed_version(version);
+            assert_eq!(patience.endure(error).await.is_ok(), goes_on, "{version}");
+            patience.since -= Duration::from_secs(61);
+        }
     }
 
     #[tokio::test]

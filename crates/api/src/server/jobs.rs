@@ -346,7 +346,7 @@ async fn status(State(gateway): Worker, Path(id): Path<u64>) -> Result<Json<Job>
     responses((status = 200, content_type = "text/event-stream", body = String)))]
 async fn events(State(gateway): Worker, Path(id): Path<u64>, Query(Live { live }): Query<Live>) -> Response {
     let reader = gateway.clone();
-    watch::events(gateway, async move { Ok(Job::from(&*reader.job(id).await?)) }, live == Some(true))
+    watch::events(gateway, async move { Ok(Job::from(&*watch::read_job(&reader, id).await?)) }, live == Some(true))
 }
 
 /// Ends a job. One that had ended already stays as it was.

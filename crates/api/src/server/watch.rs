@@ -13,7 +13,7 @@ use axum::response::{
     IntoResponse, Response, Sse,
     sse::{Event, KeepAlive},
 };
-use freewheel_protocol::{JobId, Reply, Request};
+use freewheel_protocol::{JobId, JobRecord, Refusal, Reply, Request, keys};
 use futures::{
     FutureExt, Stream, StreamExt,
     future::{BoxFuture, Shared, WeakShared},
@@ -111,6 +111,20 @@ impl<K: Ord, T: Clone> Awaited<K, T> {
     }
 }
 
+/// Where disks take longer than a read may, each try waits for a newer version than the last, and none need succeed.
+pub(super) async fn read_job(gateway: &Gateway, id: u64) -> Result<Arc<JobRecord>> {
+    match gateway.job(id).await {
+        Err(error) if error == Refusal::Unwitnessed.into() => {
+            let nearby = gateway.read_nearby(vec![keys::job(JobId(id))]).await;
+            Err(match nearby.as_ref().and_then(|catalog| catalog.jobs.get(&JobId(id))) {
+                Some(job) => error.with_unconfirmed_version(job.version),
+                None => error,
+            })
+        }
+        outcome => outcome,
+    }
+}
+
 async fn next_change(gateway: Arc<Gateway>, id: u64, after_version: u64) -> Result<Job> {
     // The coordinator tells of each change as soon as it is committed.
     let told = async {
@@ -126,7 +140,7 @@ async fn next_change(gateway: Arc<Gateway>, id: u64, after_version: u64) -> Resu
     let read = async {
         loop {
             sleep(READ_INTERVAL).await;
-            match gateway.job(id).await {
+            match read_job(&gateway, id).await {
                 Ok(job) if job.version <= after_version => {}
                 outcome => return outcome,
             }
