@@ -40,13 +40,20 @@ def test_a_worker_is_not_drained_while_it_has_a_replica_that_a_restore_passed_ov
         assert leaver.process.wait(60) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=Breach, reason="J8: a moved folder cannot be told from a copied one")
-def test_a_machine_is_drained_after_its_worker_has_got_another_id(tmp_path):
+AS_IF_COPIED = pytest.mark.xfail(
+    strict=True, raises=Breach, reason="J8: a moved folder cannot be told from a copied one"
+)
+
+
+@pytest.mark.parametrize("is_moved", [False, pytest.param(True, marks=AS_IF_COPIED)])
+def test_a_machine_is_drained_after_its_worker_has_got_another_id(tmp_path, is_moved):
     """As it does when its site's last gateway is taken away."""
     with OperatedCluster(tmp_path, "--sites=1", "--workers=3") as cluster:
         cluster.run("load", "basin:side=40").json()
         job = cluster.run("submit", "basin", "--wait").json()
         cluster.stop("worker2")
+        if is_moved:
+            shutil.copytree(cluster.data("worker2").rename(tmp_path / "former"), cluster.data("worker2"))
         worker = cluster.start("worker2", listen="127.0.0.1:0")
         wait_until(lambda: "is ready at" in cluster.log("worker2"), "it to start")
         wait_until(lambda: len(cluster.ask("GET", "/v1/workers")) == 4, "it to be on the roster")
@@ -138,3 +145,16 @@ def test_a_drain_does_not_give_up_a_worker_whose_folder_was_copied(tmp_path):
         wait_until(lambda: len(machines()) == 4, "it to be on the roster")
         assert "keep its disks" in cluster.run("drain", "worker2", "--patience", 20).json(1)["error"]["message"]
         assert cluster.plan["workers"][2]["listen"] in machines()
+
+
+def test_nor_one_that_has_gone_on_with_a_copy_and_left_the_original_to_another(tmp_path):
+    with OperatedCluster(tmp_path, "--sites=1", "--workers=3") as cluster:
+        cluster.run("load", "basin:side=40").json()
+        cluster.stop("worker2")
+        first = cluster.start("worker2", data=shutil.copytree(cluster.data("worker2"), tmp_path / "copy"))
+        wait_until(lambda: "is ready at" in cluster.log("worker2"), "it to start")
+        first.kill(), first.wait()
+        cluster.start("worker2", listen="127.0.0.1:0")
+        wait_until(lambda: len(cluster.ask("GET", "/v1/workers")) == 4, "the other to be on the roster")
+        assert "keep its disks" in cluster.run("drain", "worker2", "--patience", 5).json(1)["error"]["message"]
+        assert cluster.plan["workers"][2]["listen"] in {it["id"] for it in cluster.ask("GET", "/v1/workers")}

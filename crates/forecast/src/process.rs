@@ -89,6 +89,7 @@ impl Process {
             relocate_after: Duration::MAX,
             one_job_at_a_time: false,
             folder: Default::default(),
+            inode: None,
             nonce: (index as u64) << 32,
             started_at: Default::default(),
             remembers_since: None,

@@ -44,6 +44,8 @@ pub struct Config {
     // Off by default: see `Worker::one_job_at_a_time` in crates/cli/src/commands/worker.rs.
     pub one_job_at_a_time: bool,
     pub folder: crate::FolderRecord,
+    /// See [`Registration::inode`](crate::Registration::inode).
+    pub inode: Option<u64>,
     /// How many confirmations the first [`Lineage`] on its disk had, if it has kept one ever since.
     pub remembers_since: Option<u64>,
     /// Drawn at random for each start.
@@ -69,8 +71,8 @@ impl Config {
             crate::Enrolment::Surveying => (None, &keys::ROSTER[..], None),
             crate::Enrolment::Noting(joining) => (Some(joining), &[][..], None),
         };
-        let Self { id, site, machine, api, folder, .. } = self.clone();
-        let entry = crate::Registration { id, site, machine, api, folder, joining };
+        let Self { id, site, machine, api, folder, inode, .. } = self.clone();
+        let entry = crate::Registration { id, site, machine, api, folder, inode, joining };
         let key = keys::worker(id);
         let mut writes = vec![(key.clone(), Some(serde_json::to_vec(&entry).expect("it has a JSON form").into()))];
         writes.extend(joining.map(|it| (keys::site(&self.site), Some(it.alone_until.to_string().into()))));

@@ -24,6 +24,11 @@ impl Client {
         let (roster, seen) = tokio::join!(self.ask::<Vec<Enrolled>>(roster_call()), self.workers_at_work());
         let (mut roster, mut drained) = (roster?, Vec::new());
         let is_meant = |worker: &Enrolled| [&worker.machine, &worker.id, &worker.api].iter().any(|it| *it == name);
+        // Nobody will answer under a former id, and the present one hands over the same folder.
+        let is_vacated = |it: &mut Enrolled| it.moved && it.machine == name && seen.iter().all(|seen| seen.id != it.id);
+        for worker in Vec::from_iter(roster.extract_if(.., is_vacated)) {
+            self.forget(&worker.id).await?;
+        }
         roster.extend(Vec::from_iter(seen.into_iter().filter(|worker| roster.iter().all(|it| it.id != worker.id))));
         loop {
             roster.retain(|worker| !drained.contains(&worker.id));
@@ -43,7 +48,7 @@ impl Client {
     async fn workers_at_work(&self) -> Vec<Enrolled> {
         let Ok(Ok(cluster)) = timeout(SURVEY_PATIENCE, self.cluster()).await else { return Vec::new() };
         let at_work = cluster.workers.into_iter().filter(|worker| worker.alive && !worker.draining);
-        at_work.map(|Worker { id, site, machine, api, .. }| Enrolled { id, site, machine, api }).collect()
+        at_work.map(|Worker { id, site, machine, api, .. }| Enrolled { id, site, machine, api, moved: false }).collect()
     }
 
     async fn drain_all(&self, name: &str, leavers: &[Enrolled]) -> Result<()> {

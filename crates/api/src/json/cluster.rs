@@ -91,6 +91,9 @@ pub struct Enrolled {
     pub site: String,
     pub machine: String,
     pub api: String,
+    /// Its very data folder, and no copy of it, has since been started under another id.
+    #[serde(default)]
+    pub moved: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize, IntoParams)]
@@ -193,9 +196,21 @@ impl Cluster {
     }
 }
 
-impl From<Registration> for Enrolled {
-    fn from(Registration { id, site, machine, api, .. }: Registration) -> Self {
-        Self { id: id.to_string(), site, machine, api }
+impl Enrolled {
+    /// The `roster` has each entry's revision.
+    pub(crate) fn all(roster: &[(u64, Registration)]) -> Vec<Self> {
+        let place = |it: &Registration| (it.site.clone(), it.machine.clone(), it.folder.id, it.inode);
+        let mut in_order = Vec::from_iter(roster);
+        in_order.sort_by_key(|(revision, _)| revision);
+        let latest = std::collections::BTreeMap::from_iter(in_order.into_iter().map(|(_, it)| (place(it), it)));
+        let enrolled = |(_, worker): &(u64, Registration)| {
+            let (heir, Registration { id, site, machine, api, folder, inode, .. }) =
+                (latest[&place(worker)], worker.clone());
+            let has_no_other_folder = folder.replaced_at == 0 || folder.are_former_ones_forgotten;
+            let moved = heir.id != id && inode.is_some() && has_no_other_folder;
+            Self { id: id.to_string(), site, machine, api, moved }
+        };
+        roster.iter().map(enrolled).collect()
     }
 }
 

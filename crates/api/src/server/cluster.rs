@@ -186,8 +186,8 @@ async fn drain(
 /// Every worker that has not been drained or forgotten, whether or not it is running. A linearizable read.
 #[utoipa::path(get, path = "/v1/workers", tag = "cluster", responses((status = 200, body = Vec<Enrolled>)))]
 async fn roster(State(gateway): Worker) -> Result<Json<Vec<Enrolled>>> {
-    let roster = timeout(PATIENCE, gateway.handle.roster()).await.unwrap_or(Err(Refusal::Unavailable))?;
-    Ok(Json(roster.into_iter().map(Enrolled::from).collect()))
+    let roster = timeout(PATIENCE, gateway.handle.dated_roster(false)).await.unwrap_or(Err(Refusal::Unavailable))?;
+    Ok(Json(Enrolled::all(&roster)))
 }
 
 /// Takes a worker that is gone for good off the roster, so that it is no longer shown as silent.

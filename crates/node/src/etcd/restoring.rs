@@ -226,7 +226,7 @@ impl Records {
         let (best, replica) = replicas.into_iter().max_by_key(|(_, replica)| replica.lineage.confirmations()).unzip();
         let record = folder.record_without_a_roster();
         let offer = Offer {
-            worker: Registration { id, site, machine, api, folder: record, joining: None },
+            worker: Registration { id, site, machine, api, folder: record, inode: None, joining: None },
             cluster,
             format: formats.into_iter().max(),
             more_disks: marks.len().saturating_sub(1),

@@ -3,8 +3,9 @@
 //! The label may be lost, or from before labels named a site. It is written only after this check, since a wrong one
 //! would keep the folder out of its own cluster.
 
-use std::time::Duration;
+use std::{os::unix::fs::MetadataExt, path::Path, time::Duration};
 
+use freewheel_model::Hash;
 use freewheel_protocol::{
     BlobName, Catalog, Entry, FolderRecord, Outcome, Registration, Summary, Transaction, WorkerId, keys,
 };
@@ -13,7 +14,7 @@ use crate::{
     Error, Result,
     etcd::{Etcd, JOIN_GAP},
     storage::{
-        Folder, blobs_in, off_thread,
+        BLOBS, Folder, blobs_in, off_thread,
         passed_over::{self, Keeping},
     },
 };
@@ -137,6 +138,14 @@ pub async fn record_of(folder: &Folder, worker: WorkerId, etcd: &Etcd) -> Result
         }
     }
     Ok(FolderRecord { id: Some(folder.id()), ..former.unwrap_or_default() })
+}
+
+/// See [`Registration::inode`]. A clone of a whole machine differs only in its boot.
+pub fn inode_of(folder: &Path) -> Option<u64> {
+    let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    let blobs = folder.join(BLOBS).metadata().ok()?;
+    let hash = Hash::of(format!("{boot} {} {} {:?}", blobs.dev(), blobs.ino(), blobs.created().ok()).as_bytes());
+    hash.0.first_chunk().copied().map(u64::from_le_bytes)
 }
 
 async fn registration_of(worker: WorkerId, etcd: &Etcd) -> Result<Option<Registration>> {

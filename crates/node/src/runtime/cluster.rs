@@ -157,6 +157,7 @@ where
         recent_jobs: Config::RECENT_JOBS,
         one_job_at_a_time: options.one_job_at_a_time,
         folder,
+        inode: belonging::inode_of(&options.folder),
         remembers_since: services.shelf.remembers_since(),
         nonce,
         started_at: std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),

@@ -45,6 +45,7 @@ pub fn start_embedded(threads: usize) -> Result<Handle> {
         recent_jobs: Config::RECENT_JOBS,
         one_job_at_a_time: false,
         folder: Default::default(),
+        inode: None,
         nonce: 0,
         started_at: Default::default(),
         remembers_since: None,

@@ -34,7 +34,7 @@ use bytes::Bytes;
 use contents::Contents;
 use disk::Disk;
 pub use disk::{blobs_in, is_seen_to_be_empty};
-pub use folder::Folder;
+pub use folder::{BLOBS, Folder};
 use freewheel_model::Packed;
 pub use freewheel_protocol::MAX_BLOB_BYTES;
 use freewheel_protocol::{BlobName, Input, Lineage, Refusal, RowList};

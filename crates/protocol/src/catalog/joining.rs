@@ -76,9 +76,16 @@ mod tests {
     fn read_of(workers: u32, machines: u32) -> Outcome {
         let entry = |number: u32| {
             let (id, machine) = (WorkerId::at(([10; 4], number as u16).into()), (number % machines).to_string());
-            let (site, api, folder) = Default::default();
-            let worker =
-                Registration { id, site, machine, api, folder, joining: Some(Joining { at: 9, alone_until: 7 }) };
+            let (site, api, folder, inode) = Default::default();
+            let worker = Registration {
+                id,
+                site,
+                machine,
+                api,
+                folder,
+                inode,
+                joining: Some(Joining { at: 9, alone_until: 7 }),
+            };
             Entry { key: keys::worker(id), value: super::super::json(&worker), revision: 1 }
         };
         Outcome { held: true, revision: 1, entries: (0..workers).map(entry).collect(), space: None }

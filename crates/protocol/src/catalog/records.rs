@@ -72,6 +72,9 @@ pub struct Registration {
     pub api: String,
     #[serde(default)]
     pub folder: FolderRecord,
+    /// Names that folder until its machine boots again. Unlike its id, no copy of it has the same.
+    #[serde(default)]
+    pub inode: Option<u64>,
     /// It is set just after the worker has joined, and outlasts its restarts.
     #[serde(default)]
     pub joining: Option<Joining>,

@@ -277,7 +277,7 @@ async fn offer(store: &Link<'_>, node: Node, mut dice: Dice) {
         let (site, machine) = (Fleet::site_name(slot.site), format!("machine-{}", slot.machine));
         let (api, folder, joining) = Default::default();
         let (heard, replica) = (slot.disk.lineage.mark(), slot.disk.replica.contents.clone());
-        let worker = Registration { id: node.id(), site, machine, api, folder, joining };
+        let worker = Registration { id: node.id(), site, machine, api, folder, inode: None, joining };
         (
             Offer {
                 worker,

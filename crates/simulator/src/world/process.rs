@@ -89,6 +89,7 @@ impl World {
             relocate_after: RELOCATE_AFTER,
             one_job_at_a_time: false,
             folder: self[node].folder,
+            inode: None,
             remembers_since: self[node].disk.remembers_since(),
             nonce: life << 32,
             // Some clocks were never set, and some are an hour fast.
