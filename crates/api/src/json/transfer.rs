@@ -73,6 +73,7 @@ pub struct BeginLoad {
     pub follows: Option<u64>,
     pub name: String,
     #[schema(value_type = Object)]
+    #[serde(deserialize_with = "unless_of_early_rows")]
     pub layout: Layout,
     /// If given, the workers generate the blocks, and none is uploaded.
     pub gallery: Option<String>,
@@ -86,6 +87,25 @@ pub struct BeginLoad {
     /// The number of the model whose blocks this shares out anew among the sites. It must be the newest of that name.
     #[serde(default)]
     pub twin_of: Option<u64>,
+}
+
+/// A client assembles an aquifer's rows itself, and they are recorded as this build's. Those up to format 6 made other rows,
+/// and their layouts have no `cut`.
+fn unless_of_early_rows<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Layout, D::Error> {
+    use serde::de::{Error, IgnoredAny};
+
+    #[derive(Deserialize)]
+    struct Age {
+        cut: Option<IgnoredAny>,
+    }
+
+    let json = Box::<serde_json::value::RawValue>::deserialize(from)?;
+    let layout: Layout = serde_json::from_str(json.get()).map_err(Error::custom)?;
+    let is_early = || serde_json::from_str(json.get()).is_ok_and(|age: Age| age.cut.is_none());
+    if (layout.is_aquifer || layout.origin.is_some()) && is_early() {
+        return Err(Error::custom("this client's build is too old to load an aquifer; install the cluster's build"));
+    }
+    Ok(layout)
 }
 
 /// The datasets to which a model's blocks should be sent.
