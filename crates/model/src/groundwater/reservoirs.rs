@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::Reservoir;
+use super::{Reservoir, tile::Role};
 use crate::{Patch, Slab, kind::groundwater::Extent};
 
 /// One [`Reservoir`] for each stored row. A tile has them as its [storage](super::tile::Stores). Other rows have them
@@ -16,6 +16,9 @@ pub struct Reservoirs {
     elastic: Vec<f64>,
     /// The rows that have a water table, in order, with its bottom, its thickness and its pores.
     water_tables: Vec<(u32, [f64; 3])>,
+    /// The rows whose cells are joined to nothing, and so keep their past heads, with their diagonals. Only a tile tells.
+    #[serde(skip)]
+    isolated: Vec<(usize, f64)>,
 }
 
 impl Reservoirs {
@@ -36,7 +39,9 @@ impl Reservoirs {
                 .extend(reservoir.water_table.map(|(it, pores)| (point as u32, [it.bottom, it.thickness, pores])));
         });
         water_tables.sort_by_key(|&(point, _)| point);
-        Some(Self { elastic, water_tables })
+        let isolated = tile.held.iter().filter(|held| tile.role(held.cell as usize) == Role::Isolated);
+        let isolated = isolated.map(|held| (tile.point(held.cell as usize) as usize, held.weight)).collect();
+        Some(Self { elastic, water_tables, isolated })
     }
 
     fn of_annex(rows: &Bytes) -> Option<Self> {
@@ -59,14 +64,23 @@ impl Reservoirs {
 
     /// What the first rows' cells have in storage at these heads.
     pub fn hold(&self, heads: &[f64]) -> Option<Slab<f64>> {
-        Some(self.rhs_after(&vec![0.0; self.elastic.len()], heads)?.split_to(heads.len()))
+        Some(Slab::from(self.with_held(&vec![0.0; self.elastic.len()], heads)?).split_to(heads.len()))
     }
 
-    /// The right-hand side of a time step: its `forcing`, plus what each cell held at its `past` head.
+    /// The right-hand side of a time step: its `forcing`, plus what each cell held at its `past` head. A cell that is joined to
+    /// nothing is held at that head.
     ///
     /// The heads may stop short, as after the block's own rows, and the later rows then have their forcing alone.
     /// Returns `None` if the vectors are not of these rows.
     pub fn rhs_after(&self, forcing: &[f64], past: &[f64]) -> Option<Slab<f64>> {
+        let mut rhs = self.with_held(forcing, past)?;
+        for &(point, weight) in self.isolated.iter().filter(|&&(point, _)| point < past.len()) {
+            rhs[point] = weight * past[point];
+        }
+        Some(rhs.into())
+    }
+
+    fn with_held(&self, forcing: &[f64], past: &[f64]) -> Option<Vec<f64>> {
         if forcing.len() != self.elastic.len() || past.len() > forcing.len() {
             return None;
         }
@@ -77,6 +91,6 @@ impl Reservoirs {
                 water_table.map(|&(_, [bottom, thickness, pores])| (Extent::new(bottom, thickness), pores));
             *b += Reservoir { elastic, water_table }.holds(head);
         }
-        Some(rhs.into())
+        Some(rhs)
     }
 }
