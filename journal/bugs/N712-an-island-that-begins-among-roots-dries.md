@@ -14,4 +14,4 @@ Tests: `tests/test_other_labels.py::test_an_island_that_begins_among_a_few_roots
 
 **Cost.** Two vectors, and a pass over the matrix for each solve.
 
-**Limits.** By reading, an island that begins above all its roots is still left to MODFLOW's solver. That was not tried.
+**Limits.** An island that begins above all its roots is N751.

@@ -2,6 +2,8 @@
 
 use freewheel_solver::{Csr, Unbalanced};
 
+use crate::roots::Basin;
+
 /// How far an island that can only gain water is raised, so that its outlets are on in the next outer iteration. MODFLOW's own
 /// solver runs away there, and spends all its inner iterations on the whole model meanwhile (journal/routes.md).
 const RISE: f64 = 1e4;
@@ -11,7 +13,7 @@ const TRACE: f64 = 1e-6;
 /// The heads with which a solve began, and what each cell then gained from anything but other cells.
 pub(crate) struct Outset {
     heads: Vec<f64>,
-    gains: Vec<f64>,
+    pub gains: Vec<f64>,
 }
 
 impl Outset {
@@ -49,6 +51,24 @@ impl Floods {
                 self.0.push(Flood { rows: rows.clone(), low, high: None });
             }
         }
+    }
+
+    /// Takes in each new basin that a solve has left above all its roots, as one of the `flooded`, or has taken beneath them all,
+    /// where it might dry. It is put midway among them. Returns whether there was one.
+    pub fn root(&mut self, basins: Vec<Basin>, flooded: &mut Vec<Unbalanced>, x: &mut [f64]) -> bool {
+        let before = self.0.len();
+        for basin in basins {
+            let ([least, most], rows) = (basin.rises(x), basin.rows);
+            let floats = flooded.iter().any(|island| island.rows == rows);
+            if (floats || least > 0.0) && self.0.iter().all(|flood| flood.rows != rows) {
+                flooded.retain(|island| island.rows != rows);
+                let level = mean(&rows, x);
+                let mut flood = Flood { rows, low: level + least, high: None };
+                flood.go_on_from(level + most, false, x);
+                self.0.push(flood);
+            }
+        }
+        self.0.len() > before
     }
 
     /// Moves these islands up if they gain water, and else back down.

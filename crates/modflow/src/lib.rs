@@ -23,6 +23,7 @@ mod interruption;
 mod library;
 mod redirect;
 mod report;
+mod roots;
 mod screen;
 mod simulation;
 mod solution;

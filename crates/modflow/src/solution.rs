@@ -10,6 +10,7 @@ use crate::{
     Closure, Result, Solves,
     floods::{Floods, Outset},
     library::Variables,
+    roots::{Basin, Roots},
 };
 
 /// Heads that have run away, as those of a rained-on island do, have a floor as high as you like, and would seem to have
@@ -61,6 +62,7 @@ pub(crate) struct Solution {
     /// The largest rounding of a row when MODFLOW's own solver was first given a system. It may have run away since.
     rounding_when_handed_back: Option<f64>,
     floods: Floods,
+    roots: Roots,
     /// That of the latest solve of this time step.
     outset: Option<Outset>,
 }
@@ -107,6 +109,7 @@ impl Solution {
             was_too_stiff,
             rounding_when_handed_back: None,
             floods: Floods::default(),
+            roots: Roots::new(variables, arrays.x, unknowns),
             outset: None,
         })
     }
@@ -117,7 +120,9 @@ impl Solution {
         self.read();
         let start = (self.is_strict || !self.floods.is_empty()).then(|| self.x.clone());
         let mut flooded = Vec::new();
-        let outcome = self.prepare().and_then(|islands| {
+        let outset = Outset::new(&self.matrix, &self.b, &self.x);
+        let basins = self.roots.basins(&self.matrix, &self.x, &outset.gains, self.status());
+        let outcome = self.prepare(outset, &basins).and_then(|islands| {
             flooded = islands;
             self.certify(elsewhere.as_mut().map(|correct| &mut **correct as _))
         });
@@ -133,7 +138,7 @@ impl Solution {
             .err()
             .is_none_or(|it| matches!(it, Error::NotCertified(it) if it.reason == Reason::Rounding));
         let is_moved = has_ended && {
-            let is_flooded = !flooded.is_empty();
+            let is_flooded = self.floods.root(basins, &mut flooded, &mut self.x) || !flooded.is_empty();
             self.floods.shift(flooded, &mut self.x);
             start.as_ref().is_some_and(|start| self.floods.catch(start, &mut self.x)) || is_flooded
         };
@@ -200,9 +205,9 @@ impl Solution {
     }
 
     /// Gives the solver the system. Islands that gain water while all their outlets are off leave it with no solution, so
-    /// their gains are taken out, and they are returned. So are those that lose water since they were raised.
-    fn prepare(&mut self) -> std::result::Result<Vec<Unbalanced>, Error> {
-        let last_outset = self.outset.replace(Outset::new(&self.matrix, &self.b, &self.x));
+    /// their gains are taken out, and they are returned. So are those that lose water since they were raised, or only to their roots.
+    fn prepare(&mut self, outset: Outset, basins: &[Basin]) -> std::result::Result<Vec<Unbalanced>, Error> {
+        let last_outset = self.outset.replace(outset);
         match &mut self.solver {
             Some(solver) => solver.set_values(&self.matrix.values)?,
             None => self.solver = Some(Solver::new(self.matrix.clone())?),
@@ -215,7 +220,9 @@ impl Solution {
         if let Some(outset) = last_outset.filter(|_| !self.has_run_away(residual)) {
             self.floods.adopt(&islands, &outset, &self.x);
         }
-        let falls = |island: &Unbalanced| island.gain < 0.0 && !self.floods.has(island);
+        let falls = |island: &Unbalanced| {
+            island.gain < 0.0 && !self.floods.has(island) && basins.iter().all(|basin| basin.rows != island.rows)
+        };
         // Only MODFLOW can say which cells a falling level would dry, and heads that have run away are beyond any flood.
         if islands.iter().any(|island| falls(island) || !island.floats || self.has_run_away(residual)) {
             return Err(Error::NotCertified(Box::new(Shortfall {
