@@ -44,6 +44,10 @@ class Periods:
         self._lists = {
             it: _read_lists(it, grid) for it in simulation.packages if it.kind in (*support.BOUNDARIES, "hfb")
         }
+        for package, given in self._lists.items():
+            periods = sorted(it for it in given if it < len(self.durations)) if package.kind == "hfb" else []
+            for rows in (given[it] for it in periods[:-1] if len(given[it].ids)):
+                versions.refuse_doubled_barriers(grid, *(grid.cells(ids, package) for ids in np.hsplit(rows.ids, 2)))
 
     def given(self) -> dict[str, dict[int, Any]]:
         """Each list and array as it was read, by its name and then by period."""

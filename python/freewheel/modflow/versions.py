@@ -20,6 +20,15 @@ def check_barriers(grid: Grid, cells: Cells) -> None:
         warnings.warn(f"{what}; older versions of MODFLOW may ignore it, so {cure}", RuntimeWarning, stacklevel=5)
 
 
+def refuse_doubled_barriers(grid: Grid, one: Cells, other: Cells) -> None:
+    """For a PERIOD block that another follows. MODFLOW then leaves on each face all but the last barrier that it has folded
+    into the conductance, as it does under NEWTON or between confined cells."""
+    is_folded = (grid.icelltype[one] == 0) & (grid.icelltype[other] == 0) | (grid.aquifer.formulation == "newton")
+    faces, counts = np.unique(np.sort([one[is_folded], other[is_folded]], axis=0), axis=1, return_counts=True)
+    what = "has two barriers on one face before a later PERIOD block of HFB, which MODFLOW misreads"
+    grid.aquifer.require(counts == 1, f"{what}; give one, whose 1 / HYDCHR is the sum of theirs", faces[0])
+
+
 def warn_of_confined_cells(aquifer: Aquifer, state: State) -> None:
     """Under NEWTON, older versions let a confined cell feed a convertible one only through the part below its head."""
     if aquifer.formulation != "newton":

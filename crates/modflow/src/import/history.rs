@@ -4,7 +4,9 @@
 //! certified linear solves. Any other steady step is a step of the store.
 
 use super::{
-    Follower, Ground, Model, Refusals, Stresses, following, islands, matching::match_flows, stresses::Package,
+    Follower, Ground, Model, Refusals, Stresses, following, islands,
+    matching::match_flows,
+    stresses::{DoubledBarriers, Package},
 };
 use crate::{Error, Library, Result, stand_in};
 
@@ -39,9 +41,10 @@ impl History {
         // Of the steady steps at the start: whether all have the first one's stresses, and whether they have the same wet cells.
         let (mut history, mut first, mut has_one_state, mut other_cells) = (Self::default(), None, true, Ok(()));
         let may_turn_transient = model.integer("INSTO") != 0 && model.variables.value::<i32>("TDIS/NPER")? > 1;
-        let mut first_heads = Vec::new();
+        let (mut first_heads, mut doubled) = (Vec::new(), DoubledBarriers::default());
         while !library.has_ended()? {
             library.prepare_time_step()?;
+            doubled.check(model, ground, refusals)?;
             let (is_steady, time) = (model.integer("ISS") != 0, model.variables.value::<f64>("TDIS/TOTIM")?);
             if !is_steady && !history.has_storage() {
                 (history.spin_up_until, history.changes) = (history.times.last().copied(), Vec::new());

@@ -1,6 +1,6 @@
 //! What may change with time: the boundary packages and barriers, as MODFLOW holds them for one time step.
 
-use std::collections::{BTreeMap, btree_map::Entry};
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
 use freewheel_model::groundwater;
 
@@ -235,8 +235,10 @@ impl Stresses {
     }
 }
 
-/// Each barrier's two nodes, in order, and its conductivity over its thickness.
-pub(super) fn barriers(model: Model, ground: &Ground, refusals: &mut Refusals) -> Result<Vec<([usize; 2], f64)>> {
+/// Its two nodes, in order, and its conductivity over its thickness.
+type Barrier = ([usize; 2], f64);
+
+pub(super) fn barriers(model: Model, ground: &Ground, refusals: &mut Refusals) -> Result<Vec<Barrier>> {
     let count = model.integer("HFB/NHFB") as usize;
     if model.integer("INHFB") == 0 || count == 0 {
         return Ok(Vec::new());
@@ -256,6 +258,33 @@ pub(super) fn barriers(model: Model, ground: &Ground, refusals: &mut Refusals) -
         (nodes, value)
     };
     Ok(ones.into_iter().zip(others).zip(model.array("HFB/HYDCHR")?).take(count).map(barrier).collect())
+}
+
+/// MODFLOW folds a barrier into its face's conductance, under NEWTON or between confined cells, and takes it out at HFB's next
+/// PERIOD block. Of several on one face, it leaves all but the last there for ever.
+#[derive(Default)]
+pub(super) struct DoubledBarriers(Option<(Vec<Barrier>, Vec<f64>)>);
+
+impl DoubledBarriers {
+    /// For each time step. A new block shows in the barriers or, if it repeats them, in the conductances.
+    pub fn check(&mut self, model: Model, ground: &Ground, refusals: &mut Refusals) -> Result<()> {
+        let now = barriers(model, ground, &mut Refusals::default())?;
+        if let Some((before, conductances)) = &self.0 {
+            if *before != now || *conductances != model.array::<f64>("NPF/CONDSAT")? {
+                refusals.add(
+                    "two barriers on one face before a later PERIOD block of HFB, which MODFLOW misreads (give one, \
+                     whose 1 / HYDCHR is the sum of theirs)",
+                );
+            }
+        } else if !now.is_empty() {
+            let (types, mut faces) = (model.array::<i32>("NPF/ICELLTYPE")?, BTreeSet::new());
+            let mut folded = now.iter().filter(|(nodes, _)| ground.is_newton || nodes.iter().all(|&it| types[it] == 0));
+            if folded.any(|&(nodes, _)| !faces.insert(nodes)) {
+                self.0 = Some((now, model.array("NPF/CONDSAT")?));
+            }
+        }
+        Ok(())
+    }
 }
 
 impl Package {
