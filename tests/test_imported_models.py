@@ -41,6 +41,13 @@ def strip(folder, strt, *, on_disv=False, periods=1, idomain=1, convertible=0, *
 POND = np.array([[[1, 1, 0, 1, 1, 1]]])
 
 
+def test_a_wide_model_with_a_dry_cell_is_imported_though_a_boundary_leaves_a_chunk_empty(tmp_path):
+    strt = [30.0] * 299 + [-5.0]
+    strip(tmp_path, strt, convertible=1, chd=[[(0, 30.0)]])
+    heads = by_import(tmp_path).ravel()
+    assert heads[:-1] == pytest.approx(30) and np.isnan(heads[-1])
+
+
 def test_nothing_feeds_a_later_well_on_an_imported_island(connected, tmp_path):
     strip(tmp_path, [30] * 6, idomain=POND, chd=[[(0, 30.0)]], wel=[[(3, 100.0), (5, -100.0)]])
     modflow.to_zarr(tmp_path, tmp_path / "island.zarr")

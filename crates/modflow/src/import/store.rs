@@ -131,6 +131,8 @@ pub(super) fn write_variables(
         }
     }
     if history.is_fitted(ground) {
+        // The mark is read from the store, in which only a seal tells a chunk of fill values from one that was lost.
+        seal(path)?;
         store.mark_as_fitted()?;
     }
     seal(path).map(drop)
