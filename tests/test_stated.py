@@ -67,7 +67,7 @@ def test_the_unit_of_a_map_counts_where_the_axes_state_none(version):
     model = mapped(valley(), "EPSG:2263+5703", version)
     with pytest.raises(BadInput, match=r"by the map projection .* one unit of length"):
         layered.solve(stating(model, k="m/d"))
-    for sound in stating(model, k="ft/d"), stating(model, k="m/d", y="m", x="m"):
+    for sound in stating(model, k="ft/d", top="ft"), stating(model, k="m/d", y="m", x="m"):
         assert head(sound) == pytest.approx(true_head(model))
 
 

@@ -81,6 +81,7 @@ pub use saved_heads::SavedHeads;
 pub use seal::{Sealed, check_seal, seal};
 pub use stresses::{Departure, Stresses};
 pub use times::Dates;
+pub use units::check_same_length;
 pub use wells::FailingWell;
 pub use window::{Stored, Window};
 

@@ -31,6 +31,9 @@ const KEYS: [&str; 14] = [
 const LOOSE_KEYS: &str = "projection proj srs pyproj_srs wkt esri_wkt coordinate_system crs_proj4 proj4_str proj4_string proj4string \
                           proj4text proj_params proj_str proj_string";
 
+/// How a system of heights begins, in each kind of well-known text.
+const OF_HEIGHTS: [&str; 3] = ["vert_cs[", "vertcs[", "vertcrs["];
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Axes {
     Degrees,
@@ -100,10 +103,24 @@ impl Projection {
         })
     }
 
+    /// In metres, if it is a compound system.
+    pub fn unit_of_heights(&self) -> Option<f64> {
+        let in_text = |text: &str| {
+            let heights = OF_HEIGHTS.iter().find_map(|it| text.split_once(it))?.1;
+            number_in(heights.split_once("unit[")?.1, 1)
+        };
+        let setting = |key| self.definition.split_once(key)?.1.split_whitespace().next();
+        // As in `EPSG:4269+6360`.
+        let second_code = || text_of_code(self.quoted.rsplit(['+', ':']).next()?.trim().parse().ok()?);
+        (in_text(&self.definition).or_else(|| in_text(&second_code()?.to_lowercase())))
+            .or_else(|| setting("vto_meter=")?.parse().ok())
+            .or_else(|| measure::sizes(setting("vunits=")?, LENGTH)?[0])
+    }
+
     pub fn axes(&self) -> Axes {
         // The system of heights, and that to which a bound system can be transformed, come after the map's own.
-        let others = ["vert_cs[", "vertcs[", "vertcrs[", "targetcrs["].map(|it| self.definition.find(it));
-        let text = &self.definition[..others.into_iter().flatten().min().unwrap_or(self.definition.len())];
+        let others = OF_HEIGHTS.iter().chain(&["targetcrs["]).filter_map(|it| self.definition.find(it));
+        let text = &self.definition[..others.min().unwrap_or(self.definition.len())];
         let has = |words: &[&str]| words.iter().any(|word| text.contains(word));
         let setting = |key| text.split_once(key)?.1.split_whitespace().next();
         if has(&["projcs", "projcrs", "projectedcrs", "local_cs", "engcrs", "engineeringcrs"]) {

@@ -23,6 +23,10 @@ const ANGLES: [&str; 4] = ["deg", "°", "radian", "arc"];
 /// whatever is made in its likeness.
 pub(crate) const OF_MODFLOW: [&str; 2] = ["modflow_length_units", "modflow_time_units"];
 
+/// The attribute of written heads that has their unit in metres. As `units` it would pass to any rate that is made in
+/// their likeness.
+pub(crate) const OF_RESULTS: &str = "metres_per_unit";
+
 /// `of_model` are the units of the stored model, if this store is a night for one, which may be `in_degrees` though the night does not say so.
 pub(crate) fn check(store: &Store, of_model: &StatedUnits, in_degrees: bool) -> Result<()> {
     all_read(store).try_for_each(|variable| check_is_understood(variable, store, in_degrees))?;
@@ -57,7 +61,7 @@ pub(crate) fn stated(store: &Store, of_model: &StatedUnits) -> Result<StatedUnit
     let stated = StatedUnits {
         length: agreed(
             of_model.length.as_ref(),
-            read().filter_map(length_of).chain(length_of_map(store)).chain(length),
+            read().filter_map(length_of).chain(length_of_map(store)).chain(length_of_heights(store)).chain(length),
             "length",
         )?,
         time: agreed(of_model.time.as_ref(), read().filter_map(time_of).chain(time), "time")?,
@@ -76,7 +80,17 @@ pub(crate) fn stated(store: &Store, of_model: &StatedUnits) -> Result<StatedUnit
 pub(crate) fn check_length(variable: &Variable, model: &Store) -> Result<()> {
     let own = stated(model, &StatedUnits::default())?.length;
     check_is_understood(variable, model, false)?;
-    agreed(own.as_ref(), length_of(variable).into_iter(), "length").map(drop)
+    let as_exported = || {
+        let size = variable.array.attributes().get(OF_RESULTS)?.as_f64()?;
+        Some(StatedUnit { size, statement: format!("{} was solved in units of {size} m", variable.name) })
+    };
+    agreed(own.as_ref(), length_of(variable).or_else(as_exported).into_iter(), "length").map(drop)
+}
+
+/// Refuses what has its heads in another unit of length than a model's `own`.
+pub fn check_same_length(name: &str, given: &StatedUnits, own: &StatedUnits) -> Result<()> {
+    let given = given.length.as_ref().map(|it| StatedUnit { statement: format!("in {name} {}", it.statement), ..*it });
+    agreed(own.length.as_ref(), given.into_iter(), "length").map(drop)
 }
 
 /// Other units on a factor are those of whatever gave it its shape.
@@ -168,9 +182,7 @@ fn statement(variable: &Variable) -> String {
 }
 
 fn check_is_understood(variable: &Variable, store: &Store, in_degrees: bool) -> Result<()> {
-    let is_an_elevation =
-        ["top", "bottom", "head", "stage", "elevation", "surface"].iter().any(|end| variable.name.ends_with(end));
-    if is_an_elevation && says(variable.text("positive"), &["down"]) {
+    if is_an_elevation(variable) && says(variable.text("positive"), &["down"]) {
         return Err(invalid!(
             "{} is positive down; give it as an elevation, and drop the attribute positive",
             variable.name
@@ -208,6 +220,18 @@ fn length_of_map(store: &Store) -> Option<StatedUnit> {
     });
     let size = unit.filter(|_| ["y", "x"].iter().all(|it| is_left_to_the_map(store, it) && !is_angle(store, it)))?;
     Some(StatedUnit { size, statement: format!("by the map projection y and x are in units of {size} m") })
+}
+
+/// An elevation that states its own unit overrules it, as an axis does. A night has the heights of its model.
+fn length_of_heights(store: &Store) -> Option<StatedUnit> {
+    let is_stated = all_read(store).any(|it| is_an_elevation(it) && length_of(it).is_some());
+    store.get("top").filter(|_| !is_stated)?;
+    let size = Projection::all(store).find_map(|map| map.unit_of_heights())?;
+    Some(StatedUnit { size, statement: format!("by the map projection top and bottom are in units of {size} m") })
+}
+
+fn is_an_elevation(variable: &Variable) -> bool {
+    ["top", "bottom", "head", "stage", "elevation", "surface"].iter().any(|end| variable.name.ends_with(end))
 }
 
 fn check_projections(store: &Store) -> Result<()> {

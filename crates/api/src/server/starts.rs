@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use freewheel_layered::check_map_origins;
+use freewheel_layered::{check_map_origins, check_same_length};
 use freewheel_protocol::{JobId, ModelId, ModelRecord, keys};
 
 use super::Gateway;
@@ -50,7 +50,8 @@ impl Gateway {
         Ok(())
     }
 
-    /// The same `y` and `x` mean other places in another zone. That would do for a guess, but not for the state before a step.
+    /// The same numbers mean other places in another zone, and other heads in another unit.
+    /// That would do for a guess, but not for the state before a step.
     pub(super) async fn check_projection(&self, job: u64, model: &ModelRecord) -> Result<()> {
         let Some(other) = self.model_of_job(job).await? else { return Ok(()) };
         let (theirs, own) = (self.source_of(&other).await?, self.source_of(model).await?);
@@ -58,7 +59,9 @@ impl Gateway {
             && let Some(theirs) = unless_deleted(self.units_of(theirs).await)?.flatten()
             && let Some(own) = unless_deleted(self.units_of(own).await)?.flatten()
         {
-            check_map_origins(&format!("the result of job {job}"), &theirs.map_origins, &own.map_origins)?;
+            let name = format!("the result of job {job}");
+            check_map_origins(&name, &theirs.map_origins, &own.map_origins)?;
+            check_same_length(&name, &theirs, &own)?;
         }
         Ok(())
     }

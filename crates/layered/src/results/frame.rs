@@ -32,6 +32,9 @@ pub struct Frame {
     pub(super) widths: Option<[Vec<f64>; 2]>,
     pub(super) projection: Option<Map<String, Value>>,
     pub is_geographic: bool,
+    /// The model's unit of length, if it states one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    metres_per_unit: Option<f64>,
     /// What the store says now. It counts only as far as the legend vouches for it.
     stored_times: Timetable,
     /// The times that the results were solved for, if those are on record.
@@ -116,9 +119,22 @@ impl Frame {
         let aquifer = Aquifer::reopen_grid(origin)?;
         let (is_geographic, stored_times) = (aquifer.is_geographic(), aquifer.timetable());
         let projection = aquifer.projection();
+        // A model that an earlier version loaded may state two.
+        let stated = units::stated(&aquifer.store, &Default::default()).ok();
+        let metres_per_unit = stated.and_then(|it| Some(it.length?.size));
         let Aquifer { y, x, layers, .. } = aquifer;
         let (centres, widths) = ([y.centres, x.centres], Some([y.widths, x.widths]));
-        Ok(Self { layers, centres, widths, projection, is_geographic, stored_times, own_times: None, legend })
+        Ok(Self {
+            layers,
+            centres,
+            widths,
+            projection,
+            is_geographic,
+            metres_per_unit,
+            stored_times,
+            own_times: None,
+            legend,
+        })
     }
 
     pub fn grid(&self) -> Grid {
@@ -194,6 +210,8 @@ impl Frame {
     pub(crate) fn attributes(&self, variable: Variable) -> Map<String, Value> {
         let mut all = attributes(json!({ "long_name": variable.long_name() }));
         all.extend(self.projection.as_ref().map(|_| ("grid_mapping".into(), PROJECTION.into())));
+        let unit = self.metres_per_unit.filter(|_| variable == Variable::Head);
+        all.extend(unit.map(|size| (units::OF_RESULTS.into(), size.into())));
         all
     }
 

@@ -100,6 +100,10 @@ fn write_with(
     let mut header = Header(DataSet::new());
     let frame = &frame.for_netcdf();
     let mut labels = frame.labels(variables, when, wells);
+    // GDAL takes an `axis` X for a longitude, and wraps it round at 180. The standard names say which axis is which.
+    for label in labels.iter_mut().filter(|it| !frame.is_geographic && ["y", "x"].contains(&it.name)) {
+        label.attributes.remove("axis");
+    }
     labels.extend(Label::places_of(wells));
     labels.iter().try_for_each(|label| header.add_label(label))?;
     match when.dimension() {
