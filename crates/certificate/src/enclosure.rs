@@ -87,6 +87,11 @@ impl Side {
 }
 
 impl Fence {
+    /// One that is only to be proved again. Its shift served to find it, and is no part of the proof.
+    pub fn found(side: Side) -> Self {
+        Self { side, shift: 0.0 }
+    }
+
     /// Fences can stand no nearer than the centre's residual lets them. So that must be as small as its own rounding.
     pub fn demand_on_centre(centre: &Residual) -> Demand {
         Demand { on: Quantity::Error, size: centre.scaled, limit: (2.0 * centre.scaled.rounding).max(LEAST_SHIFT) }

@@ -2,6 +2,7 @@
 //!
 //! The job first solves, and stores the centre as its checkpoint. The run then turns aside to solve for the fence above and
 //! the one below, or for the witness. Last, the centre is frozen again, and ends the job as any certified snapshot does.
+//! The fences are stored too, and stay with the result, so that its bound can be proved again.
 //! Each stage follows from the job's findings, so a new driver carries on from there.
 
 use freewheel_certificate::{Clearance, Demand, Enclosure, Fence, Norm, Quantity, Residual, Side};
@@ -29,7 +30,7 @@ const FEW_UNLUCKY_DRAWS: u32 = 1;
 const SEEKING_FENCES: &str = "began to solve for a fence on each side of the answer, which bound its error";
 
 impl<V: Copy + PartialEq> Strategy<V> {
-    /// Part of the centre, or of the heads that are being surveyed, is no longer stored. It can be found again, so the job does not wait for it.
+    /// Part of the centre, of a fence, or of the heads that are being surveyed, is no longer stored. It can be found again, so the job does not wait for it.
     pub fn abandon_centre(&mut self) -> Next {
         if self.stage.aim.is_solution() {
             self.findings.levelling = None;
@@ -118,7 +119,8 @@ impl<V: Copy + PartialEq> Strategy<V> {
         };
         self.news.push(news.into());
         (self.chances.tailoring.is_wanted, self.chances.free_row) = (false, centre.levels().free_row);
-        self.findings.enclosing = Some(Enclosing { shift, origin: None, above: None, enclosure: None });
+        let (origin, above, enclosure, fence_above, fence_below) = Default::default();
+        self.findings.enclosing = Some(Enclosing { shift, origin, above, enclosure, fence_above, fence_below });
         self.reconsider()
     }
 
@@ -150,7 +152,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
             self.is_draw(sighting) && self.newton.futile_steps >= draws && hopeless::has_met_the_floor(trial);
         let is_failing = verdict != Verdict::CarryOn || trial.meets(demand) || self.newton.is_on_its_last_step();
         match sighting.clearance {
-            Some(clearance) => self.handle_clearance(clearance),
+            Some(clearance) => self.handle_clearance(clearance, stored()),
             None if is_failing && self.chances.free_row.is_some() => self.reject_centre(self.what_parts_fences()),
             None if trial.meets(demand) => {
                 self.reject_centre("a larger right-hand side does not raise every unknown".into())
@@ -163,12 +165,12 @@ impl<V: Copy + PartialEq> Strategy<V> {
         }
     }
 
-    fn handle_clearance(&mut self, clearance: Clearance) -> Next {
+    fn handle_clearance(&mut self, clearance: Clearance, fence: V) -> Next {
         let may_be_finer = self.roughness() > 1.0 || self.is_linearised() && !self.chances.needs_finest_centre;
         match self.enclosing().above.map(|above| (above, Enclosure::between(clearance, above))) {
-            None => self.enclosing().above = Some(clearance),
+            None => (self.enclosing().above, self.enclosing().fence_above) = (Some(clearance), Some(fence)),
             Some((_, Some(found))) if is_within(found, self.tolerance.max_error) => {
-                self.enclosing().enclosure = Some(found)
+                (self.enclosing().enclosure, self.enclosing().fence_below) = (Some(found), Some(fence))
             }
             Some(_) if may_be_finer && self.chances.free_row.is_none() => {
                 self.news.push("went back to solving, since fences need a finer answer to stand close enough".into());

@@ -40,6 +40,15 @@ pub struct Enclosing<V> {
     pub origin: Option<Checkpoint<V>>,
     pub above: Option<Clearance>,
     pub enclosure: Option<Enclosure>,
+    /// The fences that have been proved. Up to format 10 none was kept.
+    pub fence_above: Option<V>,
+    pub fence_below: Option<V>,
+}
+
+impl<V> Enclosing<V> {
+    pub fn fences(self) -> impl Iterator<Item = V> {
+        self.fence_above.into_iter().chain(self.fence_below)
+    }
 }
 
 impl<V> Default for Findings<V> {

@@ -175,7 +175,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
         let keep_if = |is_needed| if is_needed { Worth::Keeping } else { Worth::Telling };
         match self.stage.aim {
             _ if sighting.is_of_solution => self.role_of(sighting).worth(),
-            Aim::Fence { .. } => keep_if(self.is_origin_of_fence(sighting)),
+            Aim::Fence { .. } => keep_if(sighting.clearance.is_some() || self.is_origin_of_fence(sighting)),
             _ => keep_if(self.amplification_by(&sighting.residual).is_some() || self.is_origin_of_witness(sighting)),
         }
     }

@@ -20,6 +20,7 @@ pub struct Reader {
     /// The one whose layout this is.
     pub(super) model: u64,
     pub(super) certified: bool,
+    pub(super) has_fences: bool,
     pub(super) face_rule: FaceRule,
     pub(super) layout: Arc<Layout>,
     pub(super) values: Holders,
@@ -37,7 +38,7 @@ type Sink = Arc<dyn Fn(&[u64], &[f64]) -> Result<()> + Send + Sync>;
 
 impl Client {
     pub async fn reader(&self, job: u64, which: Which) -> Result<Reader> {
-        let StoredVector { job, model, certified, face_rule, hash, values, rows, rhs, past, inactive_wells } =
+        let StoredVector { job, model, certified, has_fences, face_rule, hash, values, rows, rhs, past, inactive_wells } =
             self.ask(Call::get(format!("/v1/jobs/{job}/vector")).query(which)).await?;
         let certificate = job.report.filter(|_| job.certified).map(|report| report.residual.vector_hash);
         if Hash::of_list(&values.blocks) != hash || (certified && certificate != Some(hash)) {
@@ -53,6 +54,7 @@ impl Client {
             job,
             model,
             certified,
+            has_fences,
             face_rule,
             values,
             rows,

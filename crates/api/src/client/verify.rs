@@ -1,25 +1,25 @@
-//! Recomputing a residual from what is stored. Blocks are checked where they lie, and only their borders travel.
+//! Recomputing a residual, and the bound that fences give, from what is stored. Blocks are checked where they lie, and only their borders travel.
 
 use std::collections::BTreeMap;
 
 use axum::http::Method;
 use bytes::Bytes;
-use freewheel_certificate::{Equations, Tally, Territory};
-use freewheel_model::BlockId;
+use freewheel_certificate::{Clearance, Enclosure, Equations, Fence, Side, Tally, Territory};
+use freewheel_model::{BlockId, Hash};
 use futures::{StreamExt, stream};
 
 use super::{Call, Progress, Reader, blocks_at_once};
 use crate::{
     Error, Result,
-    json::{Check, Checked, Verification},
+    json::{Check, Checked, Verification, Which},
 };
 
 type Borders = BTreeMap<BlockId, Bytes>;
 
 impl Reader {
     pub async fn verify(&self, progress: &Progress) -> Result<Verification> {
-        let tally = self.tally(progress).await?;
-        let rhs = Equations::rhs_hashes(&self.rhs.pinned().blocks, self.past.as_ref().map(|it| &*it.pinned().blocks));
+        let tally = self.tally(None, progress).await?;
+        let rhs = self.rhs_hashes();
         let residual = tally.residual(&self.layout, &self.rows.pinned().blocks, &rhs).map_err(void)?;
         if !residual.is_finite() {
             return Err(void("the residual is not finite"));
@@ -35,7 +35,16 @@ impl Reader {
         // A result is held to the rule that certified it.
         let mut judged = residual.excusing_gaps();
         judged.equilibrated.take_if(|_| job.report.is_some_and(|it| it.residual.equilibrated_residual.is_none()));
-        let passes = !self.certified || job.criterion().certify(judged).is_some();
+        let mut criterion = job.criterion();
+        let mut is_bound_true = true;
+        if self.has_fences {
+            let (below, above) = (self.clearance(Side::Below, progress).await?, self.clearance(Side::Above, progress).await?);
+            let recorded = [criterion.error_bound(&residual), job.report.and_then(|report| report.error_bound)];
+            criterion.enclosure = below.zip(above).and_then(|(below, above)| Enclosure::between(below, above));
+            let proved = criterion.error_bound(&residual);
+            is_bound_true = recorded.iter().all(|it| it.zip(proved).is_some_and(|(told, proved)| proved <= told));
+        }
+        let passes = !self.certified || is_bound_true && criterion.certify(judged).is_some();
         Ok(Verification {
             job: job.id,
             snapshot,
@@ -43,12 +52,26 @@ impl Reader {
             residual: residual.into(),
             reported_relative_residual: Some(reported),
             limit: job.limit(&residual.into()),
-            error_bound: job.criterion().error_bound(&residual),
+            error_bound: criterion.error_bound(&residual),
         })
     }
 
+    fn rhs_hashes(&self) -> Vec<Hash> {
+        Equations::rhs_hashes(&self.rhs.pinned().blocks, self.past.as_ref().map(|it| &*it.pinned().blocks))
+    }
+
+    /// What the vector that is kept as this result's fence proves, if it is one.
+    async fn clearance(&self, side: Side, progress: &Progress) -> Result<Option<Clearance>> {
+        let fence = self.rows.client.reader(self.job.id, Which { fence: Some(side), ..Which::default() }).await?;
+        let tally = self.tally(Some((side, &fence)), progress).await?;
+        let pinned = [&*self.rows.pinned().blocks, &self.rhs_hashes(), &self.values.pinned().blocks];
+        Ok(tally.fence(&self.layout, Fence::found(side), pinned).map_err(void)?.1)
+    }
+
+    /// Of this vector, or of a fence beside it.
+    ///
     /// Each block is asked twice: for the borders that it sends, and then, given its neighbours', for its tally.
-    async fn tally(&self, progress: &Progress) -> Result<Tally> {
+    async fn tally(&self, fence: Option<(Side, &Self)>, progress: &Progress) -> Result<Tally> {
         let (blocks, mut done) = (self.layout.blocks.len(), 0);
         let (mut borders, mut tally) = (vec![Borders::new(); blocks], Tally::default());
         for with_borders in [false, true] {
@@ -57,7 +80,7 @@ impl Reader {
             // Spreads the checks over sites and workers.
             given.sort_by_key(|(block, _)| block.0.reverse_bits());
             let checks: Vec<_> =
-                given.into_iter().map(|(block, it)| self.check(block, with_borders.then_some(it))).collect();
+                given.into_iter().map(|(block, it)| self.check(block, fence, with_borders.then_some(it))).collect();
             let mut checks = stream::iter(checks).buffer_unordered(blocks_at_once());
             while let Some(checked) = checks.next().await {
                 match checked? {
@@ -76,13 +99,15 @@ impl Reader {
         Ok(tally)
     }
 
-    async fn check(&self, block: BlockId, borders: Option<Borders>) -> Result<(BlockId, Checked)> {
+    async fn check(&self, block: BlockId, fence: Option<(Side, &Self)>, borders: Option<Borders>) -> Result<(BlockId, Checked)> {
         let (rows, rhs, values) =
             (self.rows.pinned().blob(block), self.rhs.pinned().blob(block), self.values.pinned().blob(block));
+        let (values, centre) =
+            fence.map_or((values, None), |(side, fence)| (fence.values.pinned().blob(block), Some((side, values))));
         let (territory, is_water_balance) = (Territory::of(&self.layout, block), self.layout.is_water_balance());
         let (past, face_rule) = (self.past.as_ref().map(|past| past.pinned().blob(block)), self.face_rule);
         let check =
-            postcard::to_stdvec(&Check { territory, is_water_balance, face_rule, rows, rhs, past, values, borders })
+            postcard::to_stdvec(&Check { territory, is_water_balance, face_rule, rows, rhs, past, values, centre, borders })
                 .expect("a check has a binary form");
         let call = Call::new(Method::POST, "/v1/checks").bulk(check.into());
         Ok((block, self.rows.ask(block, &call, |bytes| postcard::from_bytes(&bytes).ok()).await?))

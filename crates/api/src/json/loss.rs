@@ -12,7 +12,7 @@ pub struct Loss {
     pub model: u64,
     /// The job whose blocks they are. Null if they are the model's.
     pub job: Option<u64>,
-    /// They are not of the job's result, but of its right-hand side, past, witness or audited vectors.
+    /// They are not of the job's result, but of its right-hand side, past, witness, fences or audited vectors.
     #[serde(default)]
     pub evidence: bool,
     pub blocks: Vec<u32>,

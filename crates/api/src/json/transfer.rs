@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use freewheel_certificate::{Tally, Territory};
+use freewheel_certificate::{Side, Tally, Territory};
 use freewheel_layered::Departure;
 use freewheel_layered::Reading;
 use freewheel_model::{
@@ -38,6 +38,9 @@ pub struct Which {
     pub uncertified: Option<bool>,
     /// Take the witness that the job's error bound rests on, in place of the result.
     pub witness: Option<bool>,
+    /// Take the fence `above` or `below` the result, in its place.
+    #[param(value_type = Option<String>)]
+    pub fence: Option<Side>,
 }
 
 /// A stored vector, and the equations that it belongs to.
@@ -47,6 +50,9 @@ pub struct StoredVector {
     /// Whose layout says where its blocks lie: the job's, unless that has moved since it stored this snapshot.
     pub model: u64,
     pub certified: bool,
+    /// Whether it is a result whose error bound rests on fences that are kept.
+    #[serde(default)]
+    pub has_fences: bool,
     /// The rule under which it was tallied.
     #[schema(value_type = String)]
     pub face_rule: FaceRule,
@@ -338,6 +344,8 @@ pub struct Check {
     pub rhs: BlobName,
     pub past: Option<BlobName>,
     pub values: BlobName,
+    /// If the values are a fence: on which side of which vector.
+    pub centre: Option<(Side, BlobName)>,
     /// Without its neighbours' borders a block answers with its own. With them, it answers with its tally.
     pub borders: Option<BTreeMap<BlockId, Bytes>>,
 }

@@ -8,7 +8,7 @@ use axum::{
     extract::{Path, Query, State},
 };
 use bytes::Bytes;
-use freewheel_certificate::{Equations, Frozen};
+use freewheel_certificate::{Equations, Fence, Frozen};
 use freewheel_layered::Pulse;
 use freewheel_model::{
     BlockId, Hash, Outline, Patch, Slab, StoredRhs, groundwater::InactiveRows, inspection::BlockFindings,
@@ -198,6 +198,7 @@ async fn check(State(gateway): Worker, body: Body) -> Result<Vec<u8>> {
     let (rows, rhs, values) =
         tokio::try_join!(gateway.blob(check.rows), gateway.blob(check.rhs), gateway.blob(check.values))?;
     let past = if let Some(past) = check.past { Some((gateway.blob(past).await?, past.hash)) } else { None };
+    let centre = if let Some((side, it)) = check.centre { Some((side, gateway.blob(it).await?)) } else { None };
     blocking(move || {
         let patch = Arc::new(Patch::decode(rows.clone())?);
         let misfit = || Error::invalid(format!("a vector does not fit the rows of block {}", check.rows.block));
@@ -210,6 +211,10 @@ async fn check(State(gateway): Worker, body: Body) -> Result<Vec<u8>> {
             .balancing_water(check.is_water_balance);
         if let Some((heads, hash)) = past {
             equations = equations.after(&rows, heads, hash).ok_or_else(misfit)?;
+        }
+        if let Some((side, centre)) = centre {
+            let centre = Slab::<f64>::from_bytes(centre).filter(|it| it.len() == values.len()).ok_or_else(misfit)?;
+            equations = equations.shifted(Fence::found(side), centre);
         }
         let frozen = Frozen::new(equations, values);
         let checked = match check.borders {

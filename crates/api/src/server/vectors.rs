@@ -8,6 +8,7 @@ use axum::{
     response::Response,
 };
 use bytes::Bytes;
+use freewheel_certificate::Side;
 use freewheel_model::{Slab, Zone};
 use freewheel_protocol::{Dataset, JobRecord, SnapshotNumber};
 use serde::Deserialize;
@@ -34,9 +35,13 @@ pub(super) fn routes() -> Routes {
     responses((status = 200, body = StoredVector)))]
 async fn vector(State(gateway): Worker, Path(id): Path<u64>, Query(which): Query<Which>) -> Result<Json<StoredVector>> {
     let job = gateway.job(id).await?;
-    let chosen = match (which.witness, job.witness) {
-        (Some(true), Some(tailored)) => tailored,
-        (Some(true), None) => {
+    let chosen = match (which.witness, job.witness, which.fence) {
+        (.., Some(side)) => {
+            let [below, above] = **job.fences.as_ref().ok_or(Error::not_found(format!("job {id} has no fences")))?;
+            if side == Side::Below { below } else { above }
+        }
+        (Some(true), Some(tailored), _) => tailored,
+        (Some(true), None, _) => {
             job.witness_of_matrix(&*gateway.model(&job.model.to_string()).await?).ok_or(Error::not_found(NO_WITNESS))?
         }
         _ => choose(&job, which)?,
@@ -54,8 +59,9 @@ async fn vector(State(gateway): Worker, Path(id): Path<u64>, Query(which): Query
         tokio::try_join!(gateway.pinned(chosen, model), rows, gateway.pinned(rhs, model), past, gateway.layout(model))?;
     let face_rule = job.face_rule(SnapshotNumber(chosen.id.0));
     let inactive_wells = job.inactive_wells.as_deref().cloned();
+    let has_fences = certificate.is_some() && job.fences.is_some();
     let (job, certified) = (Job::from(&*job), certificate.is_some());
-    Ok(Json(StoredVector { job, model: model.0, certified, face_rule, hash, values, rows, rhs, past, inactive_wells }))
+    Ok(Json(StoredVector { job, model: model.0, certified, has_fences, face_rule, hash, values, rows, rhs, past, inactive_wells }))
 }
 
 fn choose(job: &JobRecord, which: Which) -> Result<Dataset> {
@@ -150,7 +156,7 @@ async fn verify(
     Path(id): Path<u64>,
     Query(which): Query<Which>,
 ) -> Result<Json<Verification>> {
-    let which = Which { witness: None, ..which };
+    let which = Which { witness: None, fence: None, ..which };
     let _turn = gateway.surveys.acquire().await;
     Ok(Json(client.reader(id, which).await?.verify(&Progress::default()).await?))
 }

@@ -271,6 +271,9 @@ pub struct JobRecord {
     /// A witness that was tailored to its answer, if its bound rests on that and not on its model's.
     #[serde(default)]
     pub witness: Option<Dataset>,
+    /// The fences below and above its result, if its bound rests on those. Up to format 10 they were not kept.
+    #[serde(default)]
+    pub fences: Option<Arc<[Dataset; 2]>>,
 }
 
 /// A model that a job has left for a twin. Blocks never change their sites, so the vectors of its reports until then stay there.
@@ -391,6 +394,7 @@ impl JobRecord {
             certificate: None,
             result: None,
             witness: None,
+            fences: None,
         }
     }
 
@@ -527,6 +531,8 @@ impl JobRecord {
         .into_iter()
         .flatten()
         .chain(self.own_matrix.as_ref().and_then(|own| own.witness))
+        .chain(self.enclosing.into_iter().flat_map(Enclosing::fences))
+        .chain(self.fences.iter().flat_map(|fences| **fences))
         .chain(self.audited.iter().copied())
         .map(|dataset| (dataset, self.former_model_of(dataset).map_or(self.model, |former| former.model)))
         .chain(self.former_models.iter().map(|former| (former.rhs, former.model)))

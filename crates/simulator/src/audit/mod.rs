@@ -274,6 +274,8 @@ impl Auditor {
             needed.extend(job.former_models.iter().map(|former| former.rhs));
             needed.extend(job.checkpoint.map(|checkpoint| checkpoint.vector));
             needed.extend(job.enclosing.and_then(|enclosing| enclosing.origin).map(|origin| origin.vector));
+            needed.extend(job.enclosing.into_iter().flat_map(|enclosing| enclosing.fences()));
+            needed.extend(job.fences.iter().flat_map(|fences| **fences));
             needed.extend(job.attempt.map(|attempt| attempt.vector));
             needed.extend(job.levelling.map(|levelling| levelling.heads));
             needed.extend(job.guess.filter(|_| !job.state.has_ended() || job.forcing.is_some()));

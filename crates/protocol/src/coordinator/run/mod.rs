@@ -107,6 +107,13 @@ impl Run {
         self.is_linearised() && have_gaps_moved || self.order.guess != self.job.strategy.guess().map(|guess| guess.id)
     }
 
+    /// Or a fence beside it, which must not be handed on to the result with a gap.
+    fn has_lost_its_centre(&self, sites: &Sites) -> bool {
+        let enclosing = self.job.strategy.findings().enclosing.filter(|_| !self.order.aim.is_solution());
+        let fences = enclosing.into_iter().flat_map(|it| it.fences()).map(|fence| fence.id);
+        !sites.missing(&self.layout, &Vec::from_iter(fences.chain(self.order.centre()))).is_empty()
+    }
+
     fn live(&self) -> Live {
         let Progress { rounds, sweeps, residual_squared, rhs_squared, scale_squared, .. } = self.progress;
         Live {
@@ -154,8 +161,7 @@ impl Coordinator {
             self.steer(now, id, |strategy| strategy.restart(true));
         }
         self.follow_shedding(now, id, sites);
-        let has_lost_its_centre =
-            self.runs.get(&id).is_some_and(|run| !sites.missing(&run.layout, run.order.centre().as_slice()).is_empty());
+        let has_lost_its_centre = self.runs.get(&id).is_some_and(|run| run.has_lost_its_centre(sites));
         self.steer(
             now,
             id,
