@@ -106,7 +106,7 @@ The independent tests of `c0bd6c09` left leads, by area, and suspicions from the
 | an independent test | A confined pocket that no boundary holds, and whose rain exceeds its well by 2e-9 a day, is certified at any level | Shown: N709 |
 | `bench/regional --seeds 73006:73007 --most-cells 50000` | A warm delta is not certified | Shown: N708 |
 | pages J71 | A gradient is a silent 0 on dry ground | Shown (J71: fixed for dry columns, open for ponds) |
-| pages J95 | `verify` trusts a fence's bound | Shown (J95, open) by changing the record |
+| pages J95 | `verify` trusts a fence's bound | Shown (J95) by changing the record |
 | pages J96 | Sound systems are not certified | Shown for `b = 0` in `Solver` (J96). Not there: 8 aquifers wholly at rest, and 4 meshes graded by 1e6, each in four blocks. Rock 1e15 times tighter was not tried |
 | journal J15 | Dry terraces get no bound of 1 mm | Still so on seeds 208, 218, 228 and 238, with no wrong answer. Three end at once and name water that nothing holds, where no such bound exists. Seed 218 stepped down to gauss-seidel and ran out its 40 s; not traced |
 | journal J8 | `drain` after gateways are removed | Shown (J8), with a change of address for the change of id |

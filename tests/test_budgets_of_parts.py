@@ -44,7 +44,7 @@ def test_pockets_get_no_more_than_their_ledge_can_spare(tmp_path, rates, upstrea
 
 @pytest.mark.parametrize("attempt", range(8))
 def test_a_pocket_that_faint_rain_can_feed_is_not_called_hopeless(tmp_path, attempt):
-    """Some of these jobs crawl (N695). The false verdict came in the first sweeps."""
+    """The false verdict came in the first sweeps."""
     store = write(Frame(1500.0).of(under_a_ledge(1.2e-8, 1e-8).assign(STIFF)), tmp_path / "m.zarr")
     try:
         assert freewheel.solve(store, blocks=9, time_limit_s=3).x.reshape(SIDE, SIDE, 2)[8, 12, 0] > 1505
@@ -66,9 +66,8 @@ def test_a_pond_behind_a_ridge_closes_its_own_budget(tmp_path, rain, datum, gues
     assert found[20, 20, 0] == pytest.approx((rain - 0.02) / 0.01, abs=3e-3)
 
 
-@pytest.mark.xfail(strict=True, raises=NotCertified, reason="N695: its rain does not lift the ledge off its bottom")
 def test_faint_rain_wets_a_dry_ledge(tmp_path):
-    """Timing decides, and about one job in five stands still."""
+    """The film is 1e-10 m deep. Timing decides whether trimming would round it away, as it did in one job in five."""
     store = write(Frame(1500.0).of(under_a_ledge(1.2e-8, 1e-8).assign(STIFF)), tmp_path / "m.zarr")
     for _ in range(100):
         assert freewheel.solve(store, blocks=9, time_limit_s=30).x.reshape(SIDE, SIDE, 2)[8, 12, 0] > 1505

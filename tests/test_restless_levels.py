@@ -10,7 +10,6 @@ import xarray as xr
 import freewheel
 import support
 from freewheel import layered
-from open_bugs import Breach, promised
 from test_zarr import write
 
 
@@ -36,16 +35,17 @@ def test_a_pond_that_a_lake_can_only_fill_stands_at_its_initial_head_or_else_at_
         assert heads[:, 4:] == pytest.approx(level, abs=1e-4)
 
 
-@pytest.mark.xfail(strict=True, raises=Breach, reason="N714: the trickle gathers at the outlet")
 def test_a_rainless_bowl_drains_to_its_outlet(tmp_path):
-    """Timing spares some jobs, which take about 20 sweeps. The others are surveyed again and again."""
+    """The trickle gathers at the outlet. A job that is surveyed again and again for it has a report of each turn."""
     model = xr.Dataset(coords={"y": 1e3 * np.arange(31), "x": 1e3 * np.arange(31), "layer": [1]})
     top = 0.01 * np.hypot(model.y - 15e3, model.x - 15e3)
     model = model.assign(top=top, bottom=top - 5, k=10.0, convertible=True, upstream_weighting=True, initial_head=0.0)
     model = model.assign(general_head=xr.where(top == 0, -2.0, np.nan), general_head_conductance=100.0)
     store = write(model, tmp_path / "m.zarr")
     for _ in range(60):
-        ran = support.freewheel("solve", store, "--blocks", 1, "--time-limit", 20, "--json")
+        ran = support.freewheel(
+            "solve", store, "--blocks", 1, "--time-limit", 20, "--json", "--out", tmp_path / "x.npy"
+        )
         job = json.loads(ran.stdout)
-        with promised():
-            assert job["state"] == "converged" and job["sweeps"] <= 100
+        assert job["state"] == "converged" and len(job["history"]) <= 50
+        assert abs(np.load(tmp_path / "x.npy").reshape(31, 31) - np.maximum(top - 5, -2)).max() < 1e-6

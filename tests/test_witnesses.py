@@ -60,14 +60,32 @@ def test_the_error_that_a_refusal_names_can_be_certified():
     assert job["certified"], job["message"]
 
 
-@pytest.mark.xfail(strict=True, reason="J95: fences are not kept")
 def test_a_bound_that_its_fences_did_not_prove_fails_to_verify(tmp_path):
+    def tighten_the_radius(record):
+        record["certificate"]["criterion"]["enclosure"]["radius"] /= 2
+
+    def tighten_the_report(record):
+        record["report"]["error_bound"] /= 2
+
+    def swap_the_fences(record):
+        record["fences"].reverse()
+
+    def store_as_format_10(record):
+        del record["fences"]
+
     with OperatedCluster(tmp_path, "--sites=1", "--workers=2") as cluster:
-        cluster.run("load", "wetland:side=8").json()
-        job = cluster.run("submit", "wetland", "--max-error", 1e-3, "--wait").json()["id"]
+        cluster.run("load", "wetland:side=8", "--blocks", 4).json()
+        changes = [tighten_the_radius, tighten_the_report, swap_the_fences, store_as_format_10, lambda record: None]
+        jobs = [cluster.run("submit", "wetland", "--max-error", 1e-3, "--wait").json() for _ in changes]
         cluster.stop(*cluster.workers)
-        record = json.loads(cluster.records()[key := f"catalog/job/{job:020}"])
-        record["certificate"]["criterion"]["enclosure"]["radius"] /= 1e6
-        cluster.put(key, json.dumps(record))
+        for job, change in zip(jobs, changes, strict=True):
+            record = json.loads(cluster.records()[key := f"catalog/job/{job['id']:020}"])
+            change(record)
+            cluster.put(key, json.dumps(record))
         cluster.up().json()
-        assert cluster.run("verify", job).status != 0
+        found = [json.loads(cluster.run("verify", job["id"]).stdout) for job in jobs]
+        assert [it["verified"] for it in found] == [False, False, False, True, True]
+        proved = [
+            None if change is swap_the_fences else job["error_bound"] for job, change in zip(jobs, changes, strict=True)
+        ]
+        assert [it["error_bound"] for it in found] == proved

@@ -1,12 +1,12 @@
 # N732 A crowd on two slow machines is overdue after a fault
 
-Status: open
+Status: fixed
 
 Found by: the simulator, on `--crowd` 96658840 with its users 4 ms late.
 
-Tests: `crates/simulator/tests/seeds.rs::no_job_of_that_crowd_waits_long_for_a_lucky_fence`
+Tests: `crates/simulator/tests/seeds.rs::no_job_of_that_crowd_waits_long_for_a_lucky_fence`, `crates/strategy/tests/jobs/newton.rs::a_step_that_is_far_rougher_than_an_earlier_one_is_not_the_centre`, `crates/strategy/tests/jobs/newton.rs::the_second_centre_is_the_first_step_that_is_fine_enough_and_is_not_the_last`
 
-**How it shows.** The story may take a quarter longer than its median in peace, which comes to 565 s. It takes 703 s. Given that long, it is clean, and no job outlasts its user's patience. The test passed when N693 was fixed, and has failed since that was merged with other fixes.
+**How it showed.** The story may take a quarter longer than its median in peace, which comes to 565 s. It takes 703 s. Given that long, it is clean, and no job outlasts its user's patience. The test passed when N693 was fixed, and has failed since that was merged with other fixes.
 
 **Cause.** Found for the last 117 s. The one fault heals at 0.7 s, and nothing in the replay points to it. At the floor, the worst scaled row of each of Newton's steps is a draw, from 3e-11 to 5e-8.
 `makes_do_with` takes whichever comes. The last job took 2.4e-8 for its centre, a step after 8e-11, so its fences stood at 9.5 where 0.4 was asked.
@@ -15,9 +15,9 @@ By reading, a bad draw there would end the job as not certified.
 
 With its users 0 to 4 ms late, the story takes 423, 396, 452, 543 and 597 s in peace. In the storm it takes 507, 540 and 703 s, for 0, 2 and 4 ms.
 
-**Tried.** The test's limit and seed are as they were.
+**Fix.** The first try passes over a step that is far rougher than an earlier one. The second takes the first step that is fine enough, going by the first fences.
+If its fences still stand too far apart, a third waits for the finest, as the second used to.
 
-[centres-and-trickle.patch](../centres-and-trickle.patch) passes over a step that is far rougher than an earlier one, and in the second try takes the first that is fine enough, going by the first fences.
-It has two tests. It has not been compiled or run, so it is not in. It may not be enough: two other jobs end at 581 and 583 s.
+The story had already come to end in time when J11's fix changed the messages, so it does not show this fix. The strategy's two tests do. The story's limit and seed are as they were.
 
-Since J11's fix changed the messages, that story ends in time, and its test is no longer expected to fail. Nothing was mended for it, so the bug stays open, and no test shows it now.
+**Cost.** A job whose bound cannot be had may seek one more pair of fences before it says so.

@@ -27,9 +27,9 @@ The letter of an ID says which review reported it. The list of promises has IDs 
 
 | | Losses and wrong answers | Others |
 | --- | --- | --- |
-| A fix was built, and failed, was undone or is partial | J54, J64, N586, N588, N709, N739 | J6, J8, J9, J91, N714, N719 |
+| A fix was built, and failed, was undone or is partial | J54, J64, N586, N588, N709, N739 | J6, J8, J9, J91, N719 |
 | A partial fix was built, and is left out for want of testing | N704 | N707 |
-| No time for a fix | J95, N729 | J89, N654, N695, N708, N732, N742 |
+| No time for a fix | N729 | J89, N654, N708, N742 |
 | Nothing beyond what its page tells | | J88, N126, N430 |
 
 With etcd down, `doctor` names no lost result; a fix is left out for the same reason. A pond that a river holds was once certified 0.47 m off, at a datum of 1,500 m and 0.002 m³ a day. Neither has a page.

@@ -232,7 +232,7 @@ impl Residual {
     }
 
     /// A bound on its sum. A dry cell that is set at its bottom draws nothing from its support to make up for it.
-    pub(crate) fn total_trickle(&self) -> f64 {
+    pub fn total_trickle(&self) -> f64 {
         self.trickle(Norm::Two) * (self.rows as f64).sqrt()
     }
 

@@ -1,7 +1,7 @@
 //! Packing loses nothing, and trimming costs the residual no more than it is allowed.
 
 use bytes::Bytes;
-use freewheel_model::{BlockId, Gallery, Hash, Packed, Patch, SiteShare, Slab, Trimmer};
+use freewheel_model::{BlockId, Gallery, Hash, Packed, Patch, SiteShare, Slab, Trimmer, kind::groundwater::Extent};
 
 fn scatter(seed: u64) -> u64 {
     u64::from_le_bytes(Hash::of(&seed.to_le_bytes()).0[..8].try_into().unwrap())
@@ -81,4 +81,22 @@ fn every_value_keeps_nine_digits_whatever_the_noise() {
         Trimmer::new(&patch).trim(&mut trimmed, noise);
         assert!(trimmed.iter().zip(&exact).all(|(trimmed, exact)| (trimmed - exact).abs() <= 2e-10 * exact.abs()));
     }
+}
+
+#[test]
+fn a_film_of_water_is_not_rounded_away_but_deep_water_is_trimmed() {
+    let gallery: Gallery = "wetland:side=16".parse().unwrap();
+    let layout = gallery.layout(&[SiteShare { name: "only".into(), share: 1.0 }], Some(1)).unwrap();
+    let patch = gallery.patch(&layout, BlockId(0));
+    let mut equations = patch.equations();
+    let bottom = |row| Some(Extent::of(equations.at(row).nonlinear?.1)?.bottom).filter(|it| it.is_finite());
+    let bottoms = Vec::from_iter((0..patch.own_rows()).map(bottom));
+    let moved = |depth: f64| {
+        let exact = Vec::from_iter(bottoms.iter().map(|bottom| bottom.map_or(64.0, |it| it + depth)));
+        let mut trimmed = exact.clone();
+        Trimmer::new(&patch).trim(&mut trimmed, 1e9);
+        trimmed.iter().zip(&exact).filter(|(trimmed, exact)| (*trimmed - *exact).abs() > 1e-13).count()
+    };
+    assert_eq!((moved(1e-10), moved(0.0)), (0, 0));
+    assert!(moved(0.1) > bottoms.iter().flatten().count() / 2);
 }

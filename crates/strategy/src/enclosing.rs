@@ -26,6 +26,9 @@ const LENIENCE: f64 = 1.3;
 const UNLUCKY_DRAWS: u32 = 10;
 /// The same round a job's first centre. If its fences then stand too far apart, it has another try.
 const FEW_UNLUCKY_DRAWS: u32 = 1;
+/// Fences stand apart in proportion to their shift. That try takes a centre which would put them at this part of what is allowed.
+/// Should they not, a third waits for the finest.
+const AMPLE: f64 = 0.25;
 
 const SEEKING_FENCES: &str = "began to solve for a fence on each side of the answer, which bound its error";
 
@@ -62,11 +65,14 @@ impl<V: Copy + PartialEq> Strategy<V> {
     }
 
     /// Whether this vector is to be the centre however rough its worst row is. At the floor that is a matter of luck, and may
-    /// not matter. So Newton's steps try fences as soon as they stop gaining, and again before they are given up.
+    /// not matter. So Newton's steps try fences as soon as they stop gaining, and again once a vector is fine enough, or
+    /// before they are given up.
     fn makes_do_with(&self, residual: &Residual) -> bool {
         let is_first_try = !self.chances.needs_finest_centre && self.newton.steps_since_stride > 0;
+        let shift = Fence::shift_around(residual);
+        let is_promising = is_first_try && !self.newton.is_unlucky(shift) || shift <= self.chances.ample_shift;
         self.is_linearised()
-            && (is_first_try && hopeless::has_met_the_floor(residual)
+            && (is_promising && hopeless::has_met_the_floor(residual)
                 || self.newton.is_on_its_last_step() && hopeless::is_within_polishing(residual))
     }
 
@@ -118,6 +124,9 @@ impl<V: Copy + PartialEq> Strategy<V> {
             None => (Fence::shift_around(centre).max(self.least_shift(centre)), SEEKING_FENCES),
         };
         self.news.push(news.into());
+        if shift > self.chances.ample_shift {
+            self.chances.ample_shift = 0.0;
+        }
         (self.chances.tailoring.is_wanted, self.chances.free_row) = (false, centre.levels().free_row);
         let (origin, above, enclosure, fence_above, fence_below) = Default::default();
         self.findings.enclosing = Some(Enclosing { shift, origin, above, enclosure, fence_above, fence_below });
@@ -166,13 +175,16 @@ impl<V: Copy + PartialEq> Strategy<V> {
     }
 
     fn handle_clearance(&mut self, clearance: Clearance, fence: V) -> Next {
-        let may_be_finer = self.roughness() > 1.0 || self.is_linearised() && !self.chances.needs_finest_centre;
+        let is_first_try = self.is_linearised() && !self.chances.needs_finest_centre;
+        let may_be_finer = self.roughness() > 1.0 || is_first_try || self.chances.ample_shift > 0.0;
         match self.enclosing().above.map(|above| (above, Enclosure::between(clearance, above))) {
             None => (self.enclosing().above, self.enclosing().fence_above) = (Some(clearance), Some(fence)),
             Some((_, Some(found))) if is_within(found, self.tolerance.max_error) => {
                 (self.enclosing().enclosure, self.enclosing().fence_below) = (Some(found), Some(fence))
             }
-            Some(_) if may_be_finer && self.chances.free_row.is_none() => {
+            Some((_, found)) if may_be_finer && self.chances.free_row.is_none() => {
+                let part = found.zip(self.tolerance.max_error).map_or(0.0, |(found, limit)| limit / found.radius);
+                self.chances.ample_shift = if is_first_try { AMPLE * part * self.enclosing().shift } else { 0.0 };
                 self.news.push("went back to solving, since fences need a finer answer to stand close enough".into());
                 (self.chances.needs_finest_centre, self.findings.enclosing) = (true, None);
             }

@@ -27,6 +27,8 @@ pub(crate) struct Chances {
     pub has_failed: bool,
     /// Fences round a rough centre have stood too far apart.
     pub needs_finest_centre: bool,
+    /// A shift that would have brought them well within the tolerance, or 0.
+    pub ample_shift: f64,
     pub inheritance: Inheritance,
     /// A row of the centre whose water nothing holds. No other method would find fences round that.
     pub free_row: Option<u64>,

@@ -134,6 +134,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
         match would_pass {
             _ if is_on_its_way(residual) => None,
             true => self.is_unlevelled(residual).then_some(Cause::Solved),
+            false if self.is_held_amiss(residual) && self.has_trickle_gathered(residual) => Some(Cause::Restless),
             false if self.is_held_amiss(residual) || gap_at_an_anchor(residual).is_some() => Some(Cause::HeldAmiss),
             false if has_floated_off(residual) && self.is_unlevelled(residual) => Some(Cause::Solved),
             false => self.is_restless(residual).then_some(Cause::Restless),
@@ -150,6 +151,12 @@ impl<V: Copy + PartialEq> Strategy<V> {
                 || self.is_worried()
                 || self.pace.condemns(free)
                 || self.newton.futile_steps >= FUTILE_STEPS)
+    }
+
+    /// The method's dry cells pass their trickle on to an outlet, but those that are shown do not. With anchors, neither do.
+    fn has_trickle_gathered(&self, residual: &Residual) -> bool {
+        self.findings.levelling.is_some_and(|it| it.round == Round::Keep && it.calmings == 0)
+            && residual.levels().held_norm <= residual.total_trickle()
     }
 
     fn is_restless(&self, residual: &Residual) -> bool {

@@ -4,7 +4,7 @@
 //! called and stored. If that is not certified, it is the next run's guess. So each step has a report of the true
 //! residual, and is a checkpoint.
 
-use freewheel_certificate::{Demand, Quantity, Residual};
+use freewheel_certificate::{Demand, Fence, Quantity, Residual};
 use freewheel_iteration::Method;
 
 use crate::{Live, Next, Purpose, Sighting, Strategy, hopeless::has_met_the_floor, supervisor::Verdict};
@@ -24,6 +24,8 @@ const STRIDE: f64 = 0.25;
 /// A step from nearly singular slopes may overshoot enormously and still come back. Beyond this many times `‖b‖`, it is
 /// the linear method that has broken down.
 const BLOW_UP: f64 = 1e13;
+/// At the floor one step's worst row may be a thousand times another's. This factor is borne, and as much again for each futile step.
+const BAD_LUCK: f64 = 4.0;
 
 /// Whether a step's end is no place to go on from.
 fn has_blown_up(residual: &Residual) -> bool {
@@ -36,6 +38,8 @@ pub(crate) struct Newton {
     /// The norm after the latest stride, and the steps since.
     stride_norm: f64,
     pub steps_since_stride: u32,
+    /// The least that fences round any step's end would have had.
+    least_shift: f64,
     /// Whether only an open budget kept the last step's end from passing, and the gap that such a step must beat.
     awaits_budget: bool,
     least_gap: f64,
@@ -82,6 +86,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
     pub(crate) fn follow_step(&mut self, verdict: Verdict, sighting: &Sighting) -> Next {
         if self.is_draw(sighting) {
             self.newton.note_draw(sighting.residual.norm);
+            self.newton.least_shift = self.newton.least_shift.min(Fence::shift_around(&sighting.residual));
         }
         match verdict {
             Verdict::Hopeless(_) => self.follow(verdict),
@@ -129,6 +134,7 @@ impl Default for Newton {
             futile_steps: 0,
             stride_norm: f64::INFINITY,
             steps_since_stride: 0,
+            least_shift: f64::INFINITY,
             awaits_budget: false,
             least_gap: f64::INFINITY,
             peak: 0.0,
@@ -156,6 +162,11 @@ impl Newton {
         let surely_enough = if self.awaits_budget { FORCING } else { SURELY_ENOUGH };
         let enough = (FORCING * self.peak).max(surely_enough * origin_norm);
         self.has_stalled || live.rounds >= LEAST_ROUNDS && live.residual <= enough
+    }
+
+    /// Whether another step is likely to give fences a far smaller shift than this.
+    pub fn is_unlucky(&self, shift: f64) -> bool {
+        shift > self.least_shift * BAD_LUCK.powf((1 + self.steps_since_stride).into())
     }
 
     pub fn is_on_its_last_step(&self) -> bool {

@@ -38,8 +38,19 @@ type Sink = Arc<dyn Fn(&[u64], &[f64]) -> Result<()> + Send + Sync>;
 
 impl Client {
     pub async fn reader(&self, job: u64, which: Which) -> Result<Reader> {
-        let StoredVector { job, model, certified, has_fences, face_rule, hash, values, rows, rhs, past, inactive_wells } =
-            self.ask(Call::get(format!("/v1/jobs/{job}/vector")).query(which)).await?;
+        let StoredVector {
+            job,
+            model,
+            certified,
+            has_fences,
+            face_rule,
+            hash,
+            values,
+            rows,
+            rhs,
+            past,
+            inactive_wells,
+        } = self.ask(Call::get(format!("/v1/jobs/{job}/vector")).query(which)).await?;
         let certificate = job.report.filter(|_| job.certified).map(|report| report.residual.vector_hash);
         if Hash::of_list(&values.blocks) != hash || (certified && certificate != Some(hash)) {
             return Err(Error::conflict(format!(

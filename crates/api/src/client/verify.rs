@@ -38,7 +38,8 @@ impl Reader {
         let mut criterion = job.criterion();
         let mut is_bound_true = true;
         if self.has_fences {
-            let (below, above) = (self.clearance(Side::Below, progress).await?, self.clearance(Side::Above, progress).await?);
+            let (below, above) =
+                (self.clearance(Side::Below, progress).await?, self.clearance(Side::Above, progress).await?);
             let recorded = [criterion.error_bound(&residual), job.report.and_then(|report| report.error_bound)];
             criterion.enclosure = below.zip(above).and_then(|(below, above)| Enclosure::between(below, above));
             let proved = criterion.error_bound(&residual);
@@ -99,16 +100,30 @@ impl Reader {
         Ok(tally)
     }
 
-    async fn check(&self, block: BlockId, fence: Option<(Side, &Self)>, borders: Option<Borders>) -> Result<(BlockId, Checked)> {
+    async fn check(
+        &self,
+        block: BlockId,
+        fence: Option<(Side, &Self)>,
+        borders: Option<Borders>,
+    ) -> Result<(BlockId, Checked)> {
         let (rows, rhs, values) =
             (self.rows.pinned().blob(block), self.rhs.pinned().blob(block), self.values.pinned().blob(block));
         let (values, centre) =
             fence.map_or((values, None), |(side, fence)| (fence.values.pinned().blob(block), Some((side, values))));
         let (territory, is_water_balance) = (Territory::of(&self.layout, block), self.layout.is_water_balance());
         let (past, face_rule) = (self.past.as_ref().map(|past| past.pinned().blob(block)), self.face_rule);
-        let check =
-            postcard::to_stdvec(&Check { territory, is_water_balance, face_rule, rows, rhs, past, values, centre, borders })
-                .expect("a check has a binary form");
+        let check = postcard::to_stdvec(&Check {
+            territory,
+            is_water_balance,
+            face_rule,
+            rows,
+            rhs,
+            past,
+            values,
+            centre,
+            borders,
+        })
+        .expect("a check has a binary form");
         let call = Call::new(Method::POST, "/v1/checks").bulk(check.into());
         Ok((block, self.rows.ask(block, &call, |bytes| postcard::from_bytes(&bytes).ok()).await?))
     }

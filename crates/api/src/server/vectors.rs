@@ -61,7 +61,19 @@ async fn vector(State(gateway): Worker, Path(id): Path<u64>, Query(which): Query
     let inactive_wells = job.inactive_wells.as_deref().cloned();
     let has_fences = certificate.is_some() && job.fences.is_some();
     let (job, certified) = (Job::from(&*job), certificate.is_some());
-    Ok(Json(StoredVector { job, model: model.0, certified, has_fences, face_rule, hash, values, rows, rhs, past, inactive_wells }))
+    Ok(Json(StoredVector {
+        job,
+        model: model.0,
+        certified,
+        has_fences,
+        face_rule,
+        hash,
+        values,
+        rows,
+        rhs,
+        past,
+        inactive_wells,
+    }))
 }
 
 fn choose(job: &JobRecord, which: Which) -> Result<Dataset> {

@@ -28,7 +28,8 @@ struct Choice {
 
 impl Choice {
     async fn reader(&self, witness: bool, connection: &Connection) -> Result<Reader> {
-        let which = Which { snapshot: self.snapshot, uncertified: Some(self.uncertified), witness: Some(witness), fence: None };
+        let which =
+            Which { snapshot: self.snapshot, uncertified: Some(self.uncertified), witness: Some(witness), fence: None };
         connection.client()?.reader(self.job, which).await.map_err(|error| match error.kind {
             ErrorKind::Conflict => Failure { exit: Exit::NotCertified, error },
             _ => error.into(),

@@ -45,7 +45,8 @@ impl Coordinator {
             criterion.error_bound(residual) != Criterion { enclosure: None, ..criterion }.error_bound(residual);
         let job = self.edit_running_job(now, id);
         job.witness = job.witness.filter(|_| is_enclosed);
-        job.fences = job.enclosing.filter(|_| is_enclosed).and_then(|it| Some([it.fence_below?, it.fence_above?].into()));
+        job.fences =
+            job.enclosing.filter(|_| is_enclosed).and_then(|it| Some([it.fence_below?, it.fence_above?].into()));
         (job.certificate, job.result, job.checkpoint) = (Some(certificate), Some(result), None);
         if job.options.keep_last.is_some() {
             self.expiry.certified.insert(id);

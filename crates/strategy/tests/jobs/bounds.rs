@@ -49,7 +49,7 @@ fn taking_steps() -> Job {
     job
 }
 
-fn fence(side: Side, gap: f64) -> Sighting {
+pub fn fence(side: Side, gap: f64) -> Sighting {
     let fields =
         json!({"side": side, "gap": gap, "reach": 1.0, "least_reaching_row": 0, "subject_hash": Hash::default()});
     Sighting { clearance: serde_json::from_value(fields).unwrap(), enclosure: None, ..witness_of_radius(0.0) }

@@ -1,10 +1,13 @@
 //! Newton's method, one run a step.
 
-use freewheel_certificate::Tolerance;
+use freewheel_certificate::{Side, Tolerance};
 use freewheel_iteration::Method;
-use freewheel_strategy::{Aim, Findings, Live, Next, Purpose};
+use freewheel_strategy::{Aim, Findings, Live, Next, Purpose, Sighting};
 
-use crate::job::{AGAIN, Job, ROUNDING, gives_up, residual};
+use crate::{
+    bounds::fence,
+    job::{AGAIN, Job, ROUNDING, gives_up, residual},
+};
 
 const NEXT_STEP: Next = Next::Begin { set_up_anew: true };
 
@@ -150,4 +153,48 @@ fn a_first_fence_that_only_luck_would_find_is_soon_sought_further_out() {
     let first = (0..20).find_map(|_| (job.steps_to(ROUNDING), shift(&job)).1).unwrap();
     (0..3).for_each(|_| _ = job.steps_to(5.0 * ROUNDING));
     assert_eq!(shift(&job), Some(2.0 * first));
+}
+
+/// Ends a step at the floor, with its worst row so many times its rounding. Returns whether that became the centre.
+fn is_centre(job: &mut Job, roughness: f64) -> bool {
+    let mut rough = residual(ROUNDING);
+    rough.scaled.computed = roughness * rough.scaled.rounding;
+    let _ = job.shows(rough, Purpose::Finish);
+    !job.strategy.stage().aim.is_solution()
+}
+
+fn bounded_job() -> Job {
+    let tolerance = Tolerance::of(None, None, None, None, Some(0.5));
+    Job::resumed("wetland:side=100", tolerance, Some(Method::Tiers), Findings::default())
+}
+
+/// Shows both fences, far further apart than is allowed.
+fn fences_fail(job: &mut Job) -> Next {
+    let mut next = Next::CarryOn;
+    for side in [Side::Above, Side::Below] {
+        let clearance = fence(side, 10.0).clearance.map(|mut it| {
+            it.reach = 1e3;
+            it
+        });
+        next = job.sights(Sighting { clearance, ..fence(side, 10.0) });
+    }
+    next
+}
+
+#[test]
+fn a_step_that_is_far_rougher_than_an_earlier_one_is_not_the_centre() {
+    let mut job = bounded_job();
+    assert_eq!([3e2, 3e2, 2e5, 1e3].map(|roughness| is_centre(&mut job, roughness)), [false, false, false, true]);
+}
+
+#[test]
+fn the_second_centre_is_the_first_step_that_is_fine_enough_and_is_not_the_last() {
+    let mut job = bounded_job();
+    assert!((0..3).any(|_| is_centre(&mut job, 2e5)));
+    assert_eq!(fences_fail(&mut job), AGAIN);
+    assert_eq!([2e4, 2e4, 2e3].map(|roughness| is_centre(&mut job, roughness)), [false, false, true]);
+
+    assert_eq!(fences_fail(&mut job), AGAIN);
+    assert_eq!([2e3, 20.0, 0.5].map(|roughness| is_centre(&mut job, roughness)), [false, false, true]);
+    assert!(gives_up(fences_fail(&mut job), "too far apart"));
 }

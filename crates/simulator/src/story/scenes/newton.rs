@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use freewheel_certificate::Tolerance;
 use freewheel_protocol::{JobOptions, JobRecord, Location, Reply, Request};
 
 use super::{far_lead, order, play, problem, see_certified, submit, tells_of};
@@ -82,6 +83,32 @@ fn a_step_whose_origin_has_lost_a_block_is_taken_again_without_it() {
 
         let job = see_certified(client, job).await?;
         assert!(!tells_of(&job, "went back"), "{:?}", job.events);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_result_does_not_rest_on_a_fence_that_was_lost_before_it() {
+    play(0..3, &[3], async |simulation, client, _| {
+        let order = order("fenced", &problem(simulation, "wetland:side=8,seed=1", 4));
+        let tolerance = Tolerance { max_error: Some(1e-2), ..Tolerance::default() };
+        let job = submit(client, &Order { options: JobOptions { tolerance, ..order.options }, ..order }).await?;
+        let above = loop {
+            if let Some(above) = simulation.auditor().catalog.jobs[&job.id].enclosing.and_then(|it| it.fence_above) {
+                break above;
+            }
+            simulation.wait_for(Some(Cue::Committed), Duration::from_secs(1)).await;
+        };
+        let lost = simulation.auditor().names(above.id)[0];
+        for node in (0..3).map(Node) {
+            let world = &mut *simulation.world();
+            world.crash(node, Death::Killed);
+            let disk = &mut world[node].disk;
+            disk.rotten.extend(disk.synced.contains_key(&lost).then_some(lost));
+            world.start(node);
+        }
+        let job = see_certified(client, job).await?;
+        assert!(!job.fences.expect("it keeps its fences").contains(&above), "{:?}", job.events);
         Ok(())
     });
 }
