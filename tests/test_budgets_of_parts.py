@@ -12,6 +12,7 @@ from small_aquifers import (
     Frame,
     island,
     plain,
+    pocket,
     under_a_ledge,
     weakly_held,
     wells,
@@ -101,12 +102,30 @@ def test_a_high_mound_is_certified_in_any_unit(tmp_path, metre):
     assert heads(model, tmp_path, Frame(metre=metre)).max() == pytest.approx(431.28, abs=1e-3)
 
 
-@pytest.mark.xfail(strict=True, reason="N709: it stands anywhere")
 def test_a_pocket_whose_faint_rain_exceeds_its_well_runs_over(tmp_path):
     store = write(under_a_ledge(1.2e-8, 1e-8), tmp_path / "m.zarr")
     for guess in -8.0, 2.0, 15.0:
         found = freewheel.solve(store, blocks=1, x0=[guess] * (2 * SIDE**2), time_limit_s=30).x
         assert found.reshape(SIDE, SIDE, 2)[10, 10, 0] == pytest.approx(10, abs=1e-3)
+
+
+@pytest.mark.parametrize("source", ["a ledge", "a well"])
+@pytest.mark.parametrize("given, level", [(1e-8, -5), (1.2e-8, 10)])
+def test_faint_flows_leave_a_pocket_at_its_initial_head_only_if_they_cancel(tmp_path, source, given, level):
+    between_wells = wells(pocket(confined=True, upstream=False), (10, 10, 1, -1e-8), (10, 14, 1, given))
+    store = write(under_a_ledge(given, 1e-8) if source == "a ledge" else between_wells, tmp_path / "m.zarr")
+    for guess in -8.0, 2.0, 15.0:
+        found = freewheel.solve(store, blocks=1, x0=[guess] * (2 * SIDE**2), time_limit_s=LIMIT).x
+        assert found.reshape(SIDE, SIDE, 2)[10, 10, 0] == pytest.approx(level, abs=1e-3)
+
+
+@pytest.mark.xfail(strict=True, reason="N745: it stands anywhere")
+def test_under_upstream_weighting_a_faint_surplus_fills_a_pocket_as_a_strong_one_does(tmp_path):
+    def level(part):
+        store = write(under_a_ledge(1.2 * part, part, upstream=True), tmp_path / f"{part}.zarr")
+        return freewheel.solve(store, blocks=1, time_limit_s=LIMIT).x.reshape(SIDE, SIDE, 2)[10, 10, 0]
+
+    assert level(1e-8) == pytest.approx(level(1e-3), abs=1e-2)
 
 
 @pytest.mark.parametrize("holder, level", [("a fixed head", -2.4), ("a dry cell's general head", -2.0)])
@@ -128,7 +147,6 @@ def test_a_pond_closes_its_budget_whatever_holds_it(tmp_path, blocks, holder, le
     assert found.reshape(SIDE, SIDE, 2)[5, 18, 1] == pytest.approx(1500 + level, abs=5e-3)
 
 
-@pytest.mark.xfail(strict=True, reason="N739: it stays at its guess")
 def test_a_pond_that_only_roots_hold_closes_its_budget(tmp_path):
     model = plain(width=1000.0, convertible=True, k=50.0, **STIFF)
     ridge, rain = where(model, 200.0, columns=12, otherwise=0), where(model, 1e-3, columns=slice(12), otherwise=0)
@@ -141,3 +159,20 @@ def test_a_pond_that_only_roots_hold_closes_its_budget(tmp_path):
     for blocks in 1, 4:
         found = freewheel.solve(store, blocks=blocks, x0=guess.ravel(), time_limit_s=LIMIT).x
         assert found.reshape(SIDE, SIDE, 2)[20, 20, 0] == pytest.approx(1500, abs=5e-3)
+
+
+@pytest.mark.parametrize("holder", ["roots", "a river", "a drain"])
+def test_a_wet_neighbour_does_not_excuse_a_weakly_held_pond(tmp_path, holder):
+    """Each takes the well's 0.002 a day at -2 m."""
+    model = plain(width=1000.0, convertible=True, k=50.0, general_head_conductance=1e5)
+    ridge, rain = where(model, 200.0, columns=12, otherwise=0), where(model, 1e-3, columns=slice(12), otherwise=0)
+    model = model.assign(top=model.top + ridge, bottom=model.bottom + ridge, recharge=rain)
+    rate, stage = where(model, 4e-9, 20, 20), where(model, -4.0, 20, 20, 0)
+    terms = {
+        "roots": dict(evapotranspiration_rate=rate, evapotranspiration_surface=2.0, evapotranspiration_depth=8.0),
+        "a river": dict(river_stage=stage, river_bottom=stage - 0.5, river_conductance=1e-3),
+        "a drain": dict(drain_elevation=stage, drain_conductance=1e-3),
+    }
+    store = write(Frame(1500.0).of(wells(model.assign(terms[holder]), (5, 18, 2, 0.002))), tmp_path / "m.zarr")
+    found = freewheel.solve(store, blocks=1, time_limit_s=5 * LIMIT).x
+    assert found.reshape(SIDE, SIDE, 2)[5, 18, 1] == pytest.approx(1498, abs=5e-3)

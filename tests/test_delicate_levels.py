@@ -11,7 +11,7 @@ from test_invariance import LIMIT
 from test_zarr import write
 
 pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")
-NOW_AND_THEN = pytest.mark.xfail(raises=Breach, reason="N729: in several blocks, timing may set the level")
+NOW_AND_THEN = pytest.mark.xfail(raises=Breach, reason="N748: in several blocks, it may run out of time")
 
 
 def strip(bottom, initial_head, fixed_head):
@@ -56,6 +56,14 @@ def test_of_two_hollows_that_spill_into_each_other_the_later_gives_way(tmp_path,
     with promised(freewheel.NotCertified):
         found = freewheel.solve(write(model, tmp_path / "m.zarr"), **options).x.ravel()
         assert found[[0, 4]] == pytest.approx(levels, abs=2e-3)
+
+
+@pytest.mark.parametrize("initial, rim", [((11, 39), 21), ((11, 39), 23), ((15, 39), 23), ((19, 24), 21)])
+def test_a_later_hollow_that_is_tried_above_the_rim_does_not_push_the_first_up(tmp_path, initial, rim):
+    model = strip([10, 10, 10, 20, 0, 0, 0, rim, 0], np.repeat(initial, [4, 5]), [np.nan] * 8 + [3])
+    model = wells(model, (0, 0, 1, -1.0), (0, 2, 1, 1.0), (0, 4, 1, -2.0), (0, 6, 1, 2.0))
+    found = freewheel.solve(write(model, tmp_path / "m.zarr"), blocks=1, time_limit_s=LIMIT).x.ravel()
+    assert found[[0, 4]] == pytest.approx([initial[0], 20], abs=2e-3)
 
 
 @pytest.mark.parametrize("guess", [None, 3.0, 30.0])

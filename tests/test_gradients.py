@@ -95,6 +95,19 @@ def test_more_rain_on_still_ground_is_not_said_to_do_nothing(x):
     assert dry["recharge"].sel(x=x).isnull().all()
 
 
+def test_rain_on_a_still_island_is_not_said_to_miss_its_idle_drain():
+    model = strip(9, convertible=1, initial_head=5.0, bottom=0.0, drain_conductance=100.0)
+    model = model.assign(active=model.x != 450, drain_elevation=xr.where(model.x == 650, 8.0, np.nan))
+    dry, wet = (
+        sensitivity.gradient(
+            model.assign(recharge=1e-3 * (model.x < 400) + more * (model.x == 850)), flows={"boundary": "drains"}
+        )
+        for more in (0, 1e-5)
+    )
+    assert abs(wet["objective"] - dry["objective"]) == pytest.approx(0.1, rel=1e-3)
+    assert dry["recharge"].sel(x=850).isnull().all()
+
+
 @pytest.mark.parametrize("blocks", [1, 6])
 @pytest.mark.parametrize("upstream", [False, True])
 @pytest.mark.parametrize("start", [5.0, 25.0])

@@ -1,15 +1,20 @@
-# N729 In several blocks, timing may set the level of hollows that spill into each other
+# N729 A later hollow's anchor pushed the first away from its level
 
-Status: open
+Status: fixed
 
 Found by: the test of N678's fix, in a run of the whole suite under a load of 100.
 
-Tests: `tests/test_delicate_levels.py::test_of_two_hollows_that_spill_into_each_other_the_later_gives_way`
+Tests: `tests/test_delicate_levels.py::test_a_later_hollow_that_is_tried_above_the_rim_does_not_push_the_first_up`
 
-**How it shows.** Nine cells in three blocks, with initial heads of 15 and 35 m and a guess of 28 m, were once certified with the first hollow at 16.07 m, for 15. The residual is true. Other runs of it gave 15 m after 15 s or more, and one had not ended in 45 s. One block takes 2 s. Before N678's fix it gave 25.1 m.
+**How it showed.** Nine cells in three blocks, with initial heads of 15 and 35 m, were once certified with the first hollow at 16.07 m. With a lower rim it needs no timing: in one block, 6 of 18 models were 2 to 10 m off.
 
-**Cause.** Not traced. It was found too late for an attempt.
+**Cause.** The later anchor was tried above the outer rim. Both hollows then seemed held, so the first, whose anchor took water, stepped up. It had only the shrinking strides to come back with.
+And a later anchor that flooded the first was dropped, so its water ended anywhere.
 
-**The test.** Its cases in three blocks are marked, and not strictly, since most runs pass. Their assertion is the same.
+**Fix.** In held water, the mark of an anchor that gives goes with the flow, and an earlier anchor that it reaches does not step back. A later anchor that floods the first steps back, and is not dropped.
 
-**Traced since,** in a run that ended rightly. The later hollow's anchor pushed water into the first, which then seemed held, and stepped up from 15 to 24.7 m. It has only the shrinking strides to come back with, so a few such steps may leave it short. No fix has been built.
+That left 1 of 160 runs in several blocks wrong, by a step that was not traced. So a bisection now ends with a probe: each body is sent 1 cm further, and if one that is astray is not refused, the bisection begins again, twice at most. All 18 models are right.
+
+**Wrong guess.** To keep every later anchor that gives water. A cell that lags behind the first anchor seems to give some too, and a level under a perched cell was lost.
+
+**Cost.** Up to ten more runs for a job that bisects, of about 25. If a centimetre spills less than the noise, it bisects three times. Several blocks are [still slow](N748-spilling-hollows-are-slow-in-blocks.md).

@@ -4,7 +4,8 @@
 //! a [`Survey`] of it, which sets the still water. That run's first snapshot mostly ends the job.
 //!
 //! Only a body of water whose wells balance takes more. It is moved to its initial head by an anchor. If that then carries water, the body
-//! cannot stand there, and the nearest level at which it can is found by bisection, one run a step.
+//! cannot stand there, and the nearest level at which it can is found by bisection, one run a step. A wrong step may leave a body
+//! short of that, so a probe then shows that each can go no further.
 
 use freewheel_certificate::{Norm, Residual};
 use freewheel_iteration::{Method, Round, Survey};
@@ -20,8 +21,9 @@ use crate::{
 
 /// Each stride of the bisection is this part of the last. With over a half, later strides can make up for a wrong one.
 const NARROWING: f64 = 0.55;
-/// This and the next are in the survey's [`Survey::metre`].
+/// This and the next two are in the survey's [`Survey::metre`].
 const LAST_STRIDE: f64 = 1e-4;
+const PROBE: f64 = 1e-2;
 /// An anchor that still carries water after a stride so short is on a body that does not balance at all.
 const HOPELESS_STRIDE: f64 = 1e-6;
 /// A model whose cells and heads span less is taken to have a longer unit than the metre, up to the kilometre.
@@ -31,6 +33,8 @@ const MOST_CALMINGS: usize = 4;
 /// A run with a smaller relative residual is left to finish, for as long as it gains.
 const NEARLY_SOLVED: f64 = 1e-6;
 const MOST_SURVEYS: u8 = 200;
+/// What a probe spills may be under the noise. So none is made after this many surveys, which are enough for three bisections.
+const MOST_SURVEYS_TO_PROBE: u8 = 80;
 /// The residuals of a body's cells may add up to a flow so many times their norm.
 const NOISE: f64 = 100.0;
 /// So many of Newton's steps that gain little are not left to go on, if the residual is mostly in rows that are held.
@@ -38,11 +42,13 @@ const FUTILE_STEPS: u32 = 12;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Levelling<V> {
-    /// These four are those of the [`Survey`].
+    /// These five are those of the [`Survey`].
     pub heads: V,
     pub round: Round,
     noise: f64,
     metre: Option<f64>,
+    #[serde(default)]
+    has_balanced_pocket: bool,
     search: Search,
     /// How many the job has made, with this one, and how many of them were to calm the method.
     surveys: u8,
@@ -57,6 +63,12 @@ enum Search {
     /// An anchor has carried water once. Two bodies may only have become one, so it tries again.
     Refused,
     Bisecting,
+    /// Each body has been sent a little further, and its anchor should carry water.
+    Probing,
+    /// The present survey finds any whose anchor did not.
+    Probed,
+    /// There was none, and the bisection is resumed.
+    Returning,
     /// Each body is as near as it can be.
     Done,
     /// A bisection found no level at all.
@@ -78,7 +90,8 @@ impl<V> Levelling<V> {
     /// What a block begins with, given its own rows of the heads and of any past.
     pub fn survey(&self, heads: Slab<f64>, past: Option<Slab<f64>>) -> Survey {
         let anchors_still_cells = self.calmings > 0 && self.round != Round::Release;
-        Survey { heads, past, round: self.round, noise: self.noise, metre: self.metre(), anchors_still_cells }
+        let Self { round, noise, has_balanced_pocket, .. } = *self;
+        Survey { heads, past, round, noise, has_balanced_pocket, metre: self.metre(), anchors_still_cells }
     }
 
     fn metre(&self) -> f64 {
@@ -89,14 +102,22 @@ impl<V> Levelling<V> {
         use {Cause::*, Round::*, Search::*};
         match (cause, self.round, self.search) {
             (Solved, Keep, search) => (Move(astray_by), search),
-            (Solved, Move(stride), Bisecting) if stride > LAST_STRIDE * self.metre() => {
-                (Move(NARROWING * stride), Bisecting)
+            (Solved | HeldAmiss, Move(stride), Probing) => (Move(NARROWING * stride), Probed),
+            (Solved | HeldAmiss, Move(_), Probed) if astray_by > 0.0 => {
+                (Move(astray_by.max(PROBE * self.metre())), Bisecting)
             }
-            (Solved, _, Bisecting) => (Keep, Done),
+            (Solved | HeldAmiss, Move(stride), Probed) => (Move(NARROWING * stride), Returning),
+            (Solved, Move(stride), search @ (Bisecting | Returning)) if stride > LAST_STRIDE * self.metre() => {
+                (Move(NARROWING * stride), search)
+            }
+            (Solved, Move(_), Bisecting) if astray_by > 0.0 && self.surveys < MOST_SURVEYS_TO_PROBE => {
+                (Move(PROBE * self.metre()), Probing)
+            }
+            (Solved, _, Bisecting | Returning) => (Keep, Done),
             (Solved, _, search) => (Keep, search),
             (HeldAmiss, Move(_), Direct) => (Release, Refused),
-            (HeldAmiss, Move(stride), _) if stride > HOPELESS_STRIDE * self.metre() => {
-                (Move(NARROWING * stride), Bisecting)
+            (HeldAmiss, Move(stride), search) if stride > HOPELESS_STRIDE * self.metre() => {
+                (Move(NARROWING * stride), if search == Returning { Returning } else { Bisecting })
             }
             (HeldAmiss, Move(_), _) => (Release, Abandoned),
             (HeldAmiss, Calm | Keep, search @ (Direct | Refused)) if astray_by > 0.0 => (Move(astray_by), search),
@@ -201,8 +222,8 @@ impl<V: Copy + PartialEq> Strategy<V> {
         };
         let relief = residual.levels().thickest_cell.max(residual.greatest_value - residual.least_value);
         let metre = Some((relief / LEAST_RELIEF).clamp(1e-3, 1.0));
-        let none =
-            Levelling { heads, round: Round::Release, noise, metre, search: Search::Direct, surveys: 0, calmings: 0 };
+        let (round, search, has_balanced_pocket) = (Round::Release, Search::Direct, residual.has_balanced_pocket());
+        let none = Levelling { heads, round, noise, metre, has_balanced_pocket, search, surveys: 0, calmings: 0 };
         let last = self.findings.levelling.take().unwrap_or(none);
         if last.surveys >= MOST_SURVEYS {
             return self.condemn(|it| it.give_up("the water that nothing holds did not come to rest".into()));
@@ -212,7 +233,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
         self.findings.levelling = Some(match (cause, last.round) {
             // Those need better heads than these, so the same is made again, with the still cells anchored.
             (Cause::Restless, Round::Keep | Round::Move(_)) => Levelling { surveys, calmings, ..last },
-            _ => Levelling { heads, round, noise, metre, search, surveys, calmings },
+            _ => Levelling { round, search, surveys, calmings, ..none },
         });
         // The residual will rise if any water is moved, and that is no fault of the method's.
         self.findings.checkpoint = Some(Checkpoint { vector: heads, residual_norm: from_scratch(residual) });

@@ -4,7 +4,7 @@ use freewheel_model::kind::groundwater::{Beyond, Extent, NEARLY_DRY, Term};
 use serde::{Deserialize, Serialize};
 
 use super::grip::Grip;
-use crate::tolerance::USUAL;
+use crate::{flows::OPEN_BUDGET, tolerance::USUAL};
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Budget {
@@ -22,6 +22,8 @@ pub(super) struct Budget {
     turnover: f64,
     /// What its wells in water tables ask, what its water tables held before the step, and what crosses its shores.
     at_stake: f64,
+    /// The sum of the sizes of what crosses its shores.
+    crossing: f64,
     /// The most that all else could take from it, and give it.
     most_taken: f64,
     pub most_given: f64,
@@ -52,8 +54,11 @@ impl Budget {
     }
 
     /// Over a shore.
-    pub fn add_loss(&mut self, loss: f64) {
-        (self.gain, self.at_stake) = (self.gain - loss, self.at_stake + loss.abs());
+    pub fn add_loss(&mut self, loss: f64, is_counted_already: bool) {
+        self.crossing += loss.abs();
+        if !is_counted_already {
+            (self.gain, self.at_stake) = (self.gain - loss, self.at_stake + loss.abs());
+        }
     }
 
     /// Takes in a boundary that gives and takes without limit, but not its flow.
@@ -125,9 +130,13 @@ impl Budget {
                 !own.is_sealed(head) && !extent.is_sealed(head)
             }
             Term::Fall { fall, .. } => head > fall.lip,
+            Term::Evapotranspiration { .. } => !own.is_sealed(head),
             _ => false,
         };
-        self.is_held |= grip > 0.0 && holds;
+        // Roots that take all they can have no slope, but would bring the water down to where they have.
+        let is_saturated =
+            matches!(term, Term::Evapotranspiration { rate, surface, .. } if rate > 0.0 && head > surface);
+        self.is_held |= (grip > 0.0 || is_saturated) && holds;
         self.merge(Self { most_taken, most_given, most_leaked, at_stake, ..Self::default() });
     }
 
@@ -141,6 +150,7 @@ impl Budget {
         self.sources += other.sources;
         self.turnover += other.turnover;
         self.at_stake += other.at_stake;
+        self.crossing += other.crossing;
         self.most_taken += other.most_taken;
         self.most_given += other.most_given;
         self.most_leaked += other.most_leaked;
@@ -154,6 +164,11 @@ impl Budget {
         self.first_row.is_some() && !self.rising.is_firm()
     }
 
+    /// Whether it is loose, and its own sources cancel.
+    pub fn balances(&self) -> bool {
+        self.is_loose() && self.sources.abs() < USUAL * self.turnover
+    }
+
     /// In the direction that would close it.
     pub fn grip(&self) -> Grip {
         if self.gain < 0.0 { self.falling } else { self.rising }
@@ -162,6 +177,11 @@ impl Budget {
     /// What a gap in it is relative to, where heads are of this size.
     pub fn scale(&self, gap: f64, head: f64) -> f64 {
         self.grip().scale(gap, self.turnover + self.at_stake, head)
+    }
+
+    /// How much of a gap may be due to its shores, or to sources that were meant to balance.
+    pub fn doubt(&self) -> f64 {
+        self.crossing + OPEN_BUDGET * (self.turnover + self.at_stake)
     }
 
     /// The most that it could pass on. That is negative if it needs water from elsewhere.

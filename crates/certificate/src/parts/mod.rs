@@ -50,6 +50,7 @@ pub(crate) struct Parts {
     /// What one gains or lacks at these heads, and the [scale](Budget::scale) of that.
     gap: Option<[f64; 2]>,
     pub hangs_under_rivers: bool,
+    has_balanced_pocket: bool,
     /// The furthest head from the datum in any that is [loose](Budget::is_loose).
     pub furthest_loose: Option<f64>,
 }
@@ -86,19 +87,17 @@ impl PartBudgets {
             let beyond = patch.neighbours.iter().flat_map(|it| it.imports[0].iter()).map(|&point| body(point));
             let shared = beyond.chain(spilling_out.iter().copied());
             trapped = spills::trapped(&spills, &budgets, shared.clone());
-            // Rows have counted the flows between their cells already.
-            if patch.stored_tile().is_some() {
-                let mut may_be_held = Vec::from_iter(budgets.iter().map(|it| it.is_held));
-                shared.clone().for_each(|label| may_be_held[label as usize] = true);
-                let counts = |&[point, _]: &[u32; 2]| (point as usize) < own.len() && may_be_held[body(point) as usize];
-                let pairs = crossings.iter().flat_map(|&[one, other]| [[one, other], [other, one]]);
-                reading::count_shores(pairs.filter(counts), rows, &labels, &mut budgets);
-            }
+            let mut may_be_held = Vec::from_iter(budgets.iter().map(|it| it.is_held));
+            shared.clone().for_each(|label| may_be_held[label as usize] = true);
+            let counts = |&[point, _]: &[u32; 2]| (point as usize) < own.len() && may_be_held[body(point) as usize];
+            let pairs = crossings.iter().flat_map(|&[one, other]| [[one, other], [other, one]]);
+            reading::count_shores(pairs.filter(counts), rows, &labels, &mut budgets);
             let mut spills = spills::traced(&spills, &mut budgets, shared);
             reading::measure(&mut spills, rows, &labels, &feet);
             let lack = |label: usize| {
                 let pocket = budgets[label];
-                pocket.overdrawn().map_or(0.0, |it| it.part()).max(if pocket.is_held { open(pocket) } else { 0.0 })
+                let least = if pocket.balances() { f64::MIN_POSITIVE } else { 0.0 };
+                pocket.overdrawn().map_or(least, |it| it.part()).max(if pocket.is_held { open(pocket) } else { 0.0 })
             };
             Pieces::new(patch, body, &budgets, lack, &spills, &spilling_out)
         });
@@ -123,17 +122,24 @@ impl PartBudgets {
             let gap = it.gain.abs() - trickle - rounding(it);
             [gap, it.scale(gap, head)]
         };
-        // A boundary at its brink has no grip, so a trace over a shore would never pass. The whole model's tolerance is then enough.
-        let gaps_of_pockets = pockets.iter().filter(|it| it.is_held).map(|it| {
+        // A boundary at its brink has no grip, so a trace over a shore would never pass. The whole model's tolerance is enough
+        // for that, but not for the rest of the gap.
+        let gaps_of_pockets = pockets.iter().filter(|it| it.is_held).flat_map(|it| {
             let [gap, scale] = gap(it);
-            [gap, if it.grip().is_firm() { scale } else { scale.max(residual.scale(Norm::Two)) }]
+            let rest = gap - it.doubt();
+            let scale = if it.grip().is_firm() { scale } else { scale.max(residual.scale(Norm::Two)) };
+            [[gap, scale], [rest, it.scale(rest, head)]]
         });
+        let mut forest = Forest::new(pockets.len());
+        spills.iter().for_each(|it| forest.join(it.to as usize, it.from as usize));
+        let (_, catchments) = summed(&pockets, forest);
         let by_part = |one: &Lopsided, other: &Lopsided| one.part().total_cmp(&other.part());
         Parts {
             lopsided: parts.iter().filter_map(Budget::lopsided).max_by(by_part),
             overdrawn_pocket: spills::overdrawn(&pockets, &spills).into_iter().max_by(by_part),
             trapped: self.0.values().map(|it| it.trapped).sum(),
             hangs_under_rivers: parts.iter().any(Budget::hangs_under_rivers),
+            has_balanced_pocket: pockets.iter().chain(&catchments).any(Budget::balances),
             furthest_loose: parts.iter().filter(|it| it.is_loose()).map(|it| it.furthest).reduce(f64::max),
             gap: parts.iter().map(gap).chain(gaps_of_pockets).max_by(|[a, b], [c, d]| (a / b).total_cmp(&(c / d))),
         }
@@ -161,6 +167,11 @@ impl Residual {
     /// Other heads may wet the cells around it.
     pub fn overdrawn_pocket(&self, tolerance: Tolerance) -> Option<Lopsided> {
         self.parts().overdrawn_pocket.filter(|it| it.part() > tolerance.of_a_budget())
+    }
+
+    /// Whether the sources of some water that nothing holds cancel, however faint they are.
+    pub fn has_balanced_pocket(&self) -> bool {
+        self.parts().has_balanced_pocket
     }
 
     /// The water that enters where dry cells leave it no way out, at these heads.

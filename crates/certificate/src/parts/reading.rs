@@ -103,7 +103,9 @@ pub(super) fn count_shores(pairs: impl Iterator<Item = [u32; 2]>, rows: &Rows, l
         x.extend(columns.iter().map(|&column| rows.x(column)));
         let faces =
             Term::all(row).filter(|term| matches!(term.beyond(), Some(Beyond::Entry(it)) if columns[it] == other));
-        budgets[labels[point as usize] as usize].add_loss(faces.map(|term| term.flow(row, &x).out.value()).sum());
+        let loss = faces.map(|term| term.flow(row, &x).out.value()).sum();
+        // Rows have counted the flows between their cells already.
+        budgets[labels[point as usize] as usize].add_loss(loss, rows.patch.stored_tile().is_none());
     }
 }
 

@@ -38,7 +38,7 @@ enum Mark {
     Hold,
     /// The number of a free body's first pumped cell. With no pump, it is that of its first cell [under a lid](is_under_a_lid), plus [`UNPUMPED`].
     Body,
-    /// Minus the number of its last cell whose anchor has carried water.
+    /// Minus the number of its last cell whose anchor has carried water. In held water it is of one that has given some, and goes with the flow.
     LastAnchor,
 }
 
@@ -105,7 +105,7 @@ impl Marks {
                     if is_moving { this.carried(point, equation, &mut x) } else { 0.0 },
                 ));
             }
-            let brink = this.own_brink(point, equation);
+            let brink = this.own_brink(patch, point, equation);
             for (mark, value) in
                 [(Mark::Brink, brink), (Mark::Reached, reached), (Mark::Rest, rest), (Mark::Hold, hold)]
             {
@@ -148,6 +148,7 @@ impl Marks {
                 }
                 let (equation, brink) = (rows.at(point as usize), self.brink(point as usize));
                 let head = if matches!(mark, Mark::Reached) { head.max(brink) } else { head };
+                let is_held = self.marks[point as usize][Mark::Hold as usize] == HELD;
                 equation.sills(&mut sills);
                 for (entry, (&other, &sill)) in equation.columns.iter().zip(&sills).enumerate() {
                     let (known, beyond) = (self.marks[other as usize][mark as usize], self.heads[other as usize]);
@@ -175,9 +176,10 @@ impl Marks {
                         {
                             continue;
                         }
-                        Mark::Body | Mark::LastAnchor if self.marks[point as usize][Mark::Hold as usize] == HELD => {
-                            continue;
+                        Mark::LastAnchor if is_held && self.flow_to(entry, equation, &mut x) > self.survey.noise => {
+                            value
                         }
+                        Mark::Body | Mark::LastAnchor if is_held => continue,
                         _ if head.min(beyond) > sill + SUBMERGED * metre => value,
                         _ if self.flow_to(entry, equation, &mut x).abs() > self.survey.noise => value,
                         _ => continue,
@@ -194,14 +196,24 @@ impl Marks {
     }
 
     /// Only the round that may end the job fills hollows. The others cannot tell which are fed.
-    fn own_brink(&self, point: usize, equation: Equation) -> f64 {
+    fn own_brink(&self, patch: &Patch, point: usize, equation: Equation) -> f64 {
         if self.survey.round != Round::Keep {
             return UNMARKED;
         }
-        terms(equation).fold(Ties::of(equation, self.rhs[point]).outlet, |outlet, term| match term {
+        // A pocket that is neither overdrawn nor balanced gets more than its wells take, and must run over.
+        let is_outdone = self.has_faint_well(patch, point, equation) && !self.survey.has_balanced_pocket;
+        let rhs = if is_outdone { 0.0 } else { self.rhs[point] };
+        terms(equation).fold(Ties::of(equation, rhs).outlet, |outlet, term| match term {
             Term::Upstream { beyond: Beyond::Fixed(head), .. } => outlet.min(head.max(bottom(equation))),
             _ => outlet,
         })
+    }
+
+    /// One that never fails, and that the heads do not show. A load has summed an island's already.
+    fn has_faint_well(&self, patch: &Patch, point: usize, equation: Equation) -> bool {
+        (-self.survey.noise..0.0).contains(&self.rhs[point])
+            && bottom(equation) == f64::NEG_INFINITY
+            && !is_on_an_island(patch, point)
     }
 
     /// The least head that a cell has if it is reached.
@@ -241,7 +253,7 @@ impl Marks {
         settings
     }
 
-    /// The stage of a cell's anchor if it is to have one, and how far that is from its initial head.
+    /// The stage of a cell's anchor if it is to have one, and how far that is from its initial head, unless it has carried water.
     fn anchor(&self, patch: &Patch, point: usize, equation: Equation, x: &mut Vec<f64>) -> Option<(f64, f64)> {
         let [_, _, _, hold, body, last_anchor] = self.marks[point];
         let (stride, carried) = match self.survey.round {
@@ -251,9 +263,14 @@ impl Marks {
             _ => (0.0, 0.0),
         };
         // An anchor that carries water has pushed its body against an outlet, which then seems to hold it. Or two bodies have
-        // become one, which keeps only its first.
-        let is_free = hold != HELD && body != UNMARKED;
-        (if is_free { body % UNPUMPED == patch.ids.at(point) as f64 } else { carried != 0.0 }).then_some(())?;
+        // become one, which keeps only its first, and any that has flooded that one and is to step back.
+        let (is_free, number) = (hold != HELD && body != UNMARKED, patch.ids.at(point) as f64);
+        let is_first = is_free && body % UNPUMPED == number;
+        // A cell that only lags behind the first is no anchor, though it seems to give a little.
+        let has_flooded = carried > 0.0
+            && (hold == AT_AN_EDGE || carried > SUBMERGED * self.survey.metre * patch.diagonal(point))
+            && equation.columns.iter().all(|&it| patch.ids.at(it as usize) as f64 != body % UNPUMPED);
+        (if is_free { is_first || has_flooded } else { carried != 0.0 }).then_some(())?;
         let (head, least) = (self.heads[point], Ties::of(equation, self.rhs[point]).least_for_wells);
         let least = terms(equation).fold(least, |least, term| match term {
             Term::Evapotranspiration { surface, depth, .. } if head > surface - depth / 2.0 => least.max(surface),
@@ -268,13 +285,14 @@ impl Marks {
         // With the water that it carried, the last stage follows from the head.
         let last = head + carried / patch.diagonal(point);
         // If that water came from a later body's anchor, it is that one which must give way.
-        let stage = if carried == 0.0 || is_free && -last_anchor > body {
+        let is_pushed = if is_first { -last_anchor > body } else { carried < 0.0 && -last_anchor % UNPUMPED > number };
+        let stage = if carried == 0.0 || is_pushed {
             wanted.clamp(last - stride, last + stride)
         } else {
             (last - stride.copysign(carried)).max(least)
         };
         let astray_by = Some((wanted - stage).abs())
-            .filter(|&by| by > NEAR * self.survey.metre + self.survey.noise / patch.diagonal(point));
+            .filter(|&by| carried == 0.0 && by > NEAR * self.survey.metre + self.survey.noise / patch.diagonal(point));
         Some((stage, astray_by.unwrap_or(0.0)))
     }
 
@@ -298,7 +316,10 @@ impl Marks {
         } else if was_anchored && self.survey.round == Round::Release && self.carried(point, equation, x) != 0.0 {
             // It cannot stand where it was put, and must be left to find what holds it.
             HELD
-        } else if pumped > noise || is_on_an_island(patch, point) && pumped > asked / 2.0 {
+        } else if pumped > noise
+            || is_on_an_island(patch, point) && pumped > asked / 2.0
+            || self.survey.has_balanced_pocket && self.has_faint_well(patch, point, equation)
+        {
             patch.ids.at(point) as f64
         } else if is_under_a_lid(equation) {
             patch.ids.at(point) as f64 + UNPUMPED
@@ -334,7 +355,10 @@ impl Marks {
     fn number_bodies(&mut self, patch: &Patch) {
         for (point, number, carried) in std::mem::take(&mut self.anchorages) {
             let number = match self.marks[point as usize][Mark::Hold as usize] {
-                HELD => continue,
+                HELD => {
+                    self.lower(patch, Mark::LastAnchor, point, if carried > 0.0 { -number } else { UNMARKED });
+                    continue;
+                }
                 AT_AN_EDGE if carried <= 0.0 => number + 2.0 * UNPUMPED,
                 _ => number,
             };

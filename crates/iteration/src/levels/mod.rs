@@ -32,6 +32,8 @@ pub struct Survey {
     pub round: Round,
     /// A flow that is no larger may come only of the heads' residual.
     pub noise: f64,
+    /// The sources of some pocket cancel. No block can tell that of those which are under the noise.
+    pub has_balanced_pocket: bool,
     /// About a metre in the model's unit, or less. The small lengths of the rule are parts of it.
     pub metre: f64,
     /// Every still cell is anchored too. That takes a new set-up, and is for a method that does not come to rest on them.

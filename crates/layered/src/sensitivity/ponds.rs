@@ -58,8 +58,12 @@ impl Forward {
         let ((tile, withdrawals), own, ids) = (self.tile(), self.patch.own_rows(), &self.patch.ids);
         let mut points = vec![usize::MAX; tile.cells()];
         tile.for_each_point(|cell, point| points[cell] = point);
-        // Rain on a pinned island could never reach anything else.
-        let pins = self.patch.remedy.iter().flat_map(|it| it.pins.iter());
+        // Rain on a pinned island could never reach anything else, unless it has an outlet.
+        let pins = self.patch.remedy.iter().flat_map(|remedy| {
+            let is_drained =
+                |pin: u32| remedy.islands.get(pin as usize).is_some_and(|it| remedy.drained.contains_key(it));
+            remedy.pins.iter().filter(move |&&pin| !is_drained(pin))
+        });
         let (mut stirred, mut forest, mut exits) =
             (Vec::from_iter(pins.map(|&it| it as usize)), Forest::new(own), Vec::new());
         tile.for_each_gain(

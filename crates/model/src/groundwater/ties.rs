@@ -119,7 +119,7 @@ pub const FREEBOARD: f64 = 1e-5;
 pub struct Holding {
     /// The own rows whose residuals no method will lower: those that are anchored or set, and those beside one that is set.
     pub rows: crate::Slab<u32>,
-    /// The furthest that it has anchored any body of water from its initial head, or 0.
+    /// The furthest that it has anchored any body of water from its initial head, or 0. One that has just been refused is left out.
     pub astray_by: f64,
     /// An own row whose water it has set or anchored, since nothing holds it.
     pub free_row: Option<u32>,
