@@ -33,7 +33,7 @@ def test_a_single_row_or_column_is_in_its_place(tmp_path, order, axes):
 @pytest.mark.parametrize(("code", "unit", "size"), [(28992, "km", 1e3), (7415, "km", 1e3), (32615, "ft", 0.3048)])
 def test_so_is_a_map_whose_axes_have_another_unit_than_its_projection(tmp_path, version, code, unit, size):
     model = mapped(crs := rasterio.CRS.from_epsg(code), size, version=version)
-    model.x.attrs["units"] = model.y.attrs["units"] = unit
+    model.x.attrs["units"] = model.y.attrs["units"] = model.top.attrs["units"] = unit
     layered.solve(model, files=[tmp_path / "map.nc", tmp_path / "map.tif"])
     for name in (f"netcdf:{tmp_path}/map.nc:head", tmp_path / "map.tif"):
         with rasterio.open(name) as raster:

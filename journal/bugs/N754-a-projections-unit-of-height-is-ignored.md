@@ -12,4 +12,4 @@ Tests: `tests/test_heights_and_places.py::test_a_projections_unit_of_height_coun
 
 **Fix.** That unit counts as a stated length in a model's store, unless an elevation states its own, since a projection outlives a conversion by hand. A system of depths is not told from one of heights.
 
-**Cost.** A store whose map and heights are in different units is refused until `top` states its unit. `test_the_unit_of_a_map_counts_where_the_axes_state_none` had such a store among its sound ones, and now states it.
+**Cost.** A store whose map and heights are in different units is refused until `top` states its unit. `test_the_unit_of_a_map_counts_where_the_axes_state_none` and `test_so_is_a_map_whose_axes_have_another_unit_than_its_projection` had such stores, and now state it.
