@@ -344,3 +344,53 @@ def test_steps_do_not_replace_the_discarded_ones_that_they_go_on_from(cluster, b
     assert "the only copy" in steps(last, *"ab").json(BAD_INPUT)["error"]["message"]
     assert steps(last, *"def").json()["id"] == steps(last, *"def").json()["id"]
     assert len(before) == 3 and all(path.read_bytes() == heads for path, heads in before.items())
+
+
+@pytest.mark.parametrize("way", ["by a simulation", "by way of another folder", "once its start is deleted"])
+def test_no_later_year_replaces_the_discarded_steps_that_led_to_it(cluster, name, tmp_path, way):
+    def year(start, *options):
+        return cluster.run("series", name, plan, "--from-job", start, *options)
+
+    step, out = {"duration": 1, "edits": [{"row": 4, "column": 7, "layer": 0, "add": -500}]}, tmp_path / "heads"
+    plan, into = saved(tmp_path / "plan.json", {"storage": [{"capacity": 500}], "steps": [step] * 4}), ["--out", out]
+    cluster.run("load", write(valley(), tmp_path / "valley.zarr"), "--name", name).json()
+    last = year(cluster.run("submit", name, "--wait").json()["id"], *into, "--discard").json()["id"]
+    before = {path: path.read_bytes() for path in out.glob("*.npy")}
+    if way == "by a simulation":
+        store = write(through([1, 2, 3], valley()), tmp_path / "next.zarr")
+        run = cluster.run("simulate", store, "--name", f"{name}-next", "--from-job", last, *into)
+    elif way == "by way of another folder":
+        second = year(last, "--out", tmp_path / "elsewhere", "--discard").json()["id"]
+        run = year(year(second).json()["id"], *into)
+    else:
+        year(last).json(), cluster.run("delete", "--job", last).json()
+        run = year(last, *into)
+    assert len(before) == 4 and all(path.read_bytes() == heads for path, heads in before.items())
+    assert "the only copy" in refusal(run.json(BAD_INPUT))
+
+
+def test_a_forecast_from_the_latest_time_step_replaces_the_last_one(cluster, basin, tmp_path):
+    plan = saved(tmp_path / "plan.json", {"storage": [{"capacity": 50}], "steps": [{"duration": 30}] * 3})
+    day = saved(tmp_path / "day.json", {"storage": [{"capacity": 50}], "steps": [{"duration": 1, "night": 2}]})
+    today = cluster.run("submit", basin, "--wait").json()["id"]
+    for _ in range(3):
+        today = cluster.run("series", basin, day, "--from-job", today).json()["id"]
+        cluster.run("series", basin, plan, "--from-job", today, "--out", tmp_path / "heads", "--discard").json()
+
+
+def test_values_too_many_for_the_cluster_outlast_their_command_and_its_start(cluster, name, tmp_path):
+    cluster.run("load", "basin:side=80", "--name", name).json()
+    start, table = cluster.run("submit", name, "--wait").json()["id"], tmp_path / "tables" / "heads.csv"
+    step = {"duration": 30, "edits": [{"row": 4, "column": 7, "layer": 0, "add": -500}]}
+    plan = {"storage": [{"capacity": 50}], "steps": [step] * 10, "observe": [{"layer": 0}]}
+    command = "series", name, saved(tmp_path / "plan.json", plan), "--from-job", start, "--table", table, "--discard"
+    table.parent.mkdir()
+    with held_up(cluster, *command) as first:
+        shown = [json.loads(first.stdout.readline()) for _ in range(6)]
+        wait_until(lambda: shown[0]["id"] not in stored(cluster, name)[0], "its first step to go")
+    cluster.run("delete", "--job", start).json()
+    again = cluster.run(*command)
+    assert again.json()["certified"] and ids(again)[:6] == [it["id"] for it in shown]
+    values = np.loadtxt(table, delimiter=",", skiprows=1, usecols=range(5, 5 + 6400))
+    assert len(values) == 10 and values[:6].tolist() == [it["observed"] for it in shown]
+    assert not list(table.parent.glob(".freewheel-rows-*/*.json"))

@@ -62,10 +62,11 @@ impl Client {
         plan: &BatchPlan,
         observe: &[Observation],
         has_saved: impl Fn(&str, &Job) -> bool,
+        kept: impl Fn(u64) -> Option<Extract>,
         hear: impl AsyncFnMut(Heard<'_>) -> Result<(), E>,
     ) -> Result<Option<u64>, E> {
         let id = self.start_batch(plan).await?.id;
-        let collect = async |bookmark| self.collect_batch((id, bookmark), plan, observe, has_saved, hear).await;
+        let collect = async |bookmark| self.collect_batch((id, bookmark), plan, observe, has_saved, kept, hear).await;
         self.collecting(id, plan.discards, collect).await
     }
 
@@ -75,6 +76,7 @@ impl Client {
         plan: &BatchPlan,
         observe: &[Observation],
         has_saved: impl Fn(&str, &Job) -> bool,
+        kept: impl Fn(u64) -> Option<Extract>,
         hear: impl AsyncFnMut(Heard<'_>) -> Result<(), E>,
     ) -> Result<Option<u64>, E> {
         // What has not been deleted by now stays.
@@ -84,6 +86,10 @@ impl Client {
         let discarded = (0..).zip(&batch.members).filter_map(|(index, it)| Some((index, it.filter(is_discarded)?)));
         let recall = async |(index, member): (u32, BatchMember)| {
             let extract = if member.has_extract && plan.discards { self.extract(batch.id, index).await? } else { None };
+            // Another cluster's job may have the same number.
+            let key = format!("series-{}-", batch.id);
+            let is_its = |it: &Extract| it.job.as_ref().is_some_and(|job| job.key.starts_with(&key));
+            let extract = extract.or_else(|| kept(member.job?).filter(is_its));
             let is_whole = |it: &Extract| it.job.as_ref().is_some_and(|job| has_saved(&plan.name_of(index), job));
             Ok::<_, Error>((member.job, extract.filter(is_whole)))
         };

@@ -10,7 +10,7 @@ use serde_json::json;
 use super::{Among, Client, Heard};
 use crate::{
     Error, ErrorKind, Result,
-    json::{Batch, BatchPlan, Fitted, Job, Model, Observation, Scenario, Submission},
+    json::{Batch, BatchPlan, Extract, Fitted, Job, Model, Observation, Scenario, Submission},
 };
 
 /// Has scenarios or steps, not both.
@@ -141,11 +141,12 @@ impl Client {
     }
 
     /// Tells `hear` of each member's end, in order. One that an earlier run has discarded is solved again, unless the caller
-    /// `has_saved` what it wants of it besides its values.
+    /// `has_saved` what it wants of it besides its values. Those it may have `kept`, by job, in case the cluster has not.
     pub async fn series<E: From<Error>>(
         &self,
         run: &SeriesRun,
         has_saved: impl Fn(&str, &Job) -> bool,
+        kept: impl Fn(u64) -> Option<Extract>,
         mut hear: impl AsyncFnMut(Heard<'_>) -> Result<(), E>,
     ) -> Result<(), E> {
         let mut before = None;
@@ -154,7 +155,7 @@ impl Client {
                 (part.each.from_job, part.from_last) = (before, false);
             }
             part.is_awaited = part.from_last && part.has_steps();
-            before = self.run_batch(&part, &run.observe, &has_saved, &mut hear).await?;
+            before = self.run_batch(&part, &run.observe, &has_saved, &kept, &mut hear).await?;
             if part.has_steps() && before.is_none() {
                 break;
             }
@@ -184,6 +185,19 @@ impl Client {
             part
         };
         starts.iter().zip(starts.iter().copied().skip(1).chain([plan.members.len()])).map(part).collect()
+    }
+
+    /// The job from which the time steps that led to this one began, as far as the cluster still knows.
+    pub async fn start_of_steps(&self, job: &Job) -> Result<Option<u64>> {
+        let series = job.key.strip_prefix("series-").and_then(|it| it.split('-').next()?.parse().ok());
+        let Some(series) = series else { return Ok(job.from_job.filter(|_| job.past_hash.is_some())) };
+        match self.batch_plan(series).await {
+            Ok(plan) => Ok(plan.each.from_job.filter(|_| plan.has_steps() || plan.steps.is_some())),
+            Err(error) if error.is_passing() => Err(error),
+            Err(_) => {
+                Ok(self.simulations().await?.iter().find(|it| it.id == series).and_then(|it| it.plan.each.from_job))
+            }
+        }
     }
 
     /// Leaves a series to the cluster.

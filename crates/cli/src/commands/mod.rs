@@ -21,6 +21,7 @@ mod modflow;
 mod options;
 mod rebalance;
 mod results;
+mod rows;
 mod seal;
 mod series;
 mod shortfall;

@@ -11,6 +11,7 @@ use freewheel_layered::Change;
 use super::{
     hearer::{Hearer, vector_hash},
     options::{Form, FromJob, InputOptions, JobOptions, Keeping, read_json, store_path},
+    rows::Rows,
     solve::embedded,
 };
 use crate::{
@@ -99,9 +100,7 @@ impl Series {
         let (usual, from_last) = (Submission { from_job, ..usual }, matches!(self.from_job, Some(FromJob::Last)));
         let run = client.open_series(usual, from_last, &series, self.keeping.afterwards(self.here)).await?;
         self.keeping.check_may_write(run.names().map(|name| (name, None)))?;
-        if let Some(origin) = &run.origin {
-            self.keeping.check_spares_the_past(run.names(), origin.id, vector_hash(origin))?;
-        }
+        self.keeping.check_spares_the_past(&client, run.names(), from_job).await?;
         run.warning.iter().for_each(display::warn);
         if let Some(origin) = run.origin.as_ref().filter(|origin| !origin.certified) {
             let why = origin.message.as_ref().map(|why| format!(": {why}")).unwrap_or_default();
@@ -120,13 +119,21 @@ impl Series {
             return Ok(Exit::Done);
         }
         let (has_saved, mut is_first) = (self.keeping.has_saved(), true);
+        // Scenarios can be solved again, but steps may have outlived their start.
+        let needs_rows = self.keeping.discard && !self.here && !series.steps.is_empty();
+        let rows = self.table.as_deref().filter(|_| needs_rows).and_then(|it| Rows::beside(it, &self.model, &series));
         let hear = async |member: Heard<'_>| {
+            rows.iter().try_for_each(|rows| rows.keep(member.extract, member.is_stored))?;
             let first = member.extract.job.as_ref().filter(|_| std::mem::take(&mut is_first));
             first.and_then(|job| run.warning_of_start(job.from_job)).iter().for_each(display::warn);
             hearer.hear(member).await
         };
-        client.series(&run, |name: &str, job: &Job| has_saved(name, job.id, vector_hash(job)), hear).await?;
-        hearer.finish()
+        let has_saved = |name: &str, job: &Job| has_saved(name, job.id, vector_hash(job));
+        client.series(&run, has_saved, |job| rows.as_ref()?.recall(job), hear).await?;
+        let exit = hearer.finish()?;
+        // Steps that have stopped short go on when they are run again.
+        rows.into_iter().filter(|_| matches!(exit, Exit::Done)).for_each(Rows::remove);
+        Ok(exit)
     }
 
     /// Its stores are named as the workers must be told them.

@@ -231,6 +231,7 @@ impl Simulate {
         };
         self.keeping.adopt(&Vec::from_iter(former.iter().map(|it| content(first, it))), content(first, &plan))?;
         self.keeping.check_may_write(kept.iter().map(|&step| (step.to_string(), claim(step))))?;
+        self.keeping.check_spares_the_past(&client, kept.iter().map(usize::to_string), self.from_job).await?;
         // The second claims the receipts that format 9 wrote at this pace.
         let mut contents = vec![content(first, &plan), content(first, &as_given)];
         contents.dedup();

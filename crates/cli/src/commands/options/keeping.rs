@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use freewheel_api::{Afterwards, Progress, Reader};
+use freewheel_api::{Afterwards, Client, ErrorKind as Kind, Progress, Reader};
 use freewheel_layered::is_at_object_store;
 use freewheel_model::{Draft, Hash, VectorWriter, create_folder};
 
@@ -18,7 +18,10 @@ use super::{
     check_folder_name,
     receipts::{Claim, Owners, Receipt},
 };
-use crate::exit::{Context, Failure, Result};
+use crate::{
+    commands::hearer::vector_hash,
+    exit::{Context, Failure, Result},
+};
 
 /// A command that keeps its turn for longer may be paused, and nobody is to wait for it for ever.
 const LONGEST_TURN: Duration = Duration::from_secs(20);
@@ -180,20 +183,42 @@ impl Keeping {
         Ok(old.filter(|&old| owners.is_discarded(old)))
     }
 
-    /// Refuses to write under these names if that would replace a discarded step which led to this job's heads.
-    pub fn check_spares_the_past(&self, names: impl Iterator<Item = String>, job: u64, content: Hash) -> Result<()> {
+    /// Refuses to write under these names if that would replace a discarded step which led to the heads of the `start`.
+    pub async fn check_spares_the_past(
+        &self,
+        client: &Client,
+        names: impl Iterator<Item = String>,
+        start: Option<u64>,
+    ) -> Result<()> {
+        let Some(start) = start else { return Ok(()) };
         let mut receipts = self.read_receipts();
-        receipts.retain(|it| !it.is_kept);
-        if !receipts.iter().any(|it| (it.job, it.content) == (job, content)) {
-            return Ok(());
-        }
-        let writers = BTreeMap::from_iter(receipts.iter().map(|it| (it.file, it.job)));
+        // A simulation's files have their own guard.
+        receipts.retain(|it| !it.is_kept && it.discarded_by.is_none());
+        let Some(oldest) = receipts.iter().map(|it| it.job).min() else { return Ok(()) };
+        let (mut next, mut seen) = (Some(start), BTreeSet::new());
+        let (place, is_stored) = loop {
+            let Some(id) = next.filter(|&id| id >= oldest && seen.insert(id)) else { return Ok(()) };
+            let job = match client.status(id).await {
+                Err(error) if error.kind == Kind::NotFound => None,
+                job => Some(job?),
+            };
+            let is_its = |it: &Receipt| it.job == id && job.as_ref().is_none_or(|job| it.content == vector_hash(job));
+            match (receipts.iter().position(is_its), job) {
+                (Some(place), job) => break (place, job.is_some()),
+                (None, Some(job)) => next = client.start_of_steps(&job).await?,
+                (None, None) => return Ok(()),
+            }
+        };
+        let writers = BTreeMap::from_iter(receipts.iter().enumerate().map(|(at, it)| (it.file, (at, it.job))));
+        // Steps are not always numbered in their order.
+        let last = receipts[place].job;
+        let is_past = |&(at, job): &(usize, u64)| at < place || job < last || job == last && !is_stored;
         for path in names.filter_map(|name| self.file(&name)).filter(|it| it.is_file()) {
             let file =
                 File::open(&path).and_then(Hash::of_stream).trying_to(format_args!("read {}", path.display()))?;
-            if writers.get(&file).is_some_and(|&writer| writer < job) {
+            if writers.get(&file).is_some_and(is_past) {
                 return Err(Failure::bad_input(format!(
-                    "{} is the only copy of a step before job {job}, so it is not written over; give these steps other \
+                    "{} is the only copy of a step before job {start}, so it is not written over; give these steps other \
                      names, or another folder",
                     path.display()
                 )));
