@@ -1,4 +1,4 @@
-"""What is left of a drain's copies beside a slow machine, and of a simulation's claim to its own folder."""
+"""What is left of a drain's copies beside a slow machine, of a simulation's claim to its folder, and of hollows' levels."""
 
 import signal
 import threading
@@ -7,7 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
+import xarray as xr
 
+from freewheel import Error, layered
 from lab import wait_until
 from local_cluster import LocalCluster
 from one_site import OneSite
@@ -55,3 +57,22 @@ def test_a_sent_simulation_keeps_its_folder_once_its_start_is_deleted(tmp_path):
         cluster.run("delete", "--job", start).json()
         with promised():
             cluster.run(*command, "--discard").json()
+
+
+@pytest.mark.xfail(strict=False, raises=Breach, reason="N763: the first is stepped down while the later spills")
+def test_the_upper_of_two_pumped_hollows_in_a_cascade_stands_at_its_brink():
+    model = xr.Dataset(coords={"layer": [1], "y": [50.0], "x": 100.0 * np.arange(9), "dy": ("y", [100.0])}).assign(
+        top=40.0,
+        k=5.0,
+        convertible=True,
+        bottom=("x", [8.0, 8, 8, 21, 11, 11, 11, 18, 0]),
+        initial_head=("x", [30.5] * 4 + [31.5] * 5),
+        fixed_head=("x", [np.nan] * 8 + [3]),
+        well_x=("well", [0.0, 200, 400, 600]),
+        well_y=("well", [50.0] * 4),
+        well_layer=("well", [1] * 4),
+        well_rate=("well", [-2, 2, -0.1, 0.1]),
+    )
+    with promised(Error):
+        heads = layered.solve(model, time_limit_s=30)["head"].values.ravel()
+        assert heads[2] == pytest.approx(21, abs=0.01)

@@ -1,19 +1,21 @@
 """Cells that are joined to nothing, basins that only roots drain, and faces with two barriers."""
 
+import json
+
 import numpy as np
 import pytest
 import xarray as xr
 from flopy import mf6
 
 from freewheel import BadInput, layered, modflow
+from operated_cluster import OperatedCluster
 from test_misread_input import field
+from valley import write
 
 
-@pytest.mark.parametrize("convertible", [False, True])
-@pytest.mark.parametrize("stores", [False, True])
-def test_a_cell_that_is_joined_to_nothing_keeps_its_past_head(convertible, stores):
+def with_a_lone_cell(convertible, stores):
     model = xr.Dataset(coords={"layer": [1], "y": [50.0], "x": 50.0 + 100 * np.arange(5), "time": [1.0, 2.0, 3.0]})
-    model = model.assign_coords(dy=("y", [100.0])).assign(
+    return model.assign_coords(dy=("y", [100.0])).assign(
         top=20.0,
         bottom=0.0,
         k=10.0,
@@ -27,8 +29,32 @@ def test_a_cell_that_is_joined_to_nothing_keeps_its_past_head(convertible, store
         general_head=xr.where((model.x == 450) & (model.time == 1), 15.0, np.nan),
         general_head_conductance=1e4,
     )
-    first, *later = layered.solve(model)["head"].values[:, 0, 0, -1]
+
+
+@pytest.mark.parametrize("convertible", [False, True])
+@pytest.mark.parametrize("stores", [False, True])
+def test_a_cell_that_is_joined_to_nothing_keeps_its_past_head(convertible, stores):
+    first, *later = layered.solve(with_a_lone_cell(convertible, stores))["head"].values[:, 0, 0, -1]
     assert first > 14 and later == pytest.approx([first] * 2, abs=1e-5)
+
+
+def test_a_step_is_verified_by_the_rule_for_lone_cells_that_its_record_names(tmp_path):
+    with OperatedCluster(tmp_path, "--sites=1", "--workers=2") as cluster:
+        steps = cluster.run("simulate", write(with_a_lone_cell(False, False), tmp_path / "lone.zarr")).lines
+        job = [it["id"] for it in steps if it.get("certified")][1]
+        assert cluster.run("verify", job).json()["verified"]
+        cluster.stop(*cluster.workers)
+        record = json.loads(cluster.records()[key := f"catalog/job/{job:020}"])
+        del record["holds_lone_cells"]
+        cluster.put(key, json.dumps(record))
+        cluster.up().json()
+        assert not cluster.run("verify", job).json(3)["verified"], "by format 10's rule the cell would be at 5"
+
+
+def test_a_check_of_another_build_is_refused_as_such(tmp_path):
+    with OperatedCluster(tmp_path, "--sites=1", "--workers=2") as cluster:
+        status, answer = cluster.persist("POST", "/v1/checks", b"\0\0")
+        assert status == 400 and b"build that the workers run" in answer
 
 
 @pytest.mark.parametrize("in_roots", [0, 1])

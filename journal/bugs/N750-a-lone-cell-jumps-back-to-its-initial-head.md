@@ -12,4 +12,4 @@ Tests: `tests/test_lone_cells_and_basins.py::test_a_cell_that_is_joined_to_nothi
 
 **Fix.** `Reservoirs::rhs_after`, by which workers, clients and `verify` all make that right-hand side, holds the cell at its past head.
 
-**Cost.** Nothing stored changes. By reading, `verify` now fails an earlier release's step that has such a jump.
+**Cost.** At first `verify` failed an earlier release's step that had such a jump, which is N761.

@@ -27,12 +27,17 @@ The letter of an ID says which review reported it. The list of promises has IDs 
 
 | | Losses and wrong answers | Others |
 | --- | --- | --- |
-| A fix was built, and failed, was undone or is partial | J54, J64, N586, N588, N709, N739 | J6, J8, J9, J91, N719 |
-| A partial fix was built, and is left out for want of testing | N704 | N707 |
-| No time for a fix | N729 | J89, N654, N708, N742 |
+| A fix was built, and failed, was undone or is partial | J54, J64, N586, N588, N704, N745, N763 | J6, J8, J9, J91, N707, N719, N742, N748 |
+| No time for a fix | | J89, N654, N708, N757, N758 |
 | Nothing beyond what its page tells | | J88, N126, N430 |
 
-With etcd down, `doctor` names no lost result; a fix is left out for the same reason. A pond that a river holds was once certified 0.47 m off, at a datum of 1,500 m and 0.002 m³ a day. Neither has a page.
+These were seen or read, were not tried further, and have no page:
+- `batches ID --table` after `series --detach` leaves out the values that the plan observes.
+- A dry column with a dry well gets a gradient by recharge of 0, and not NaN.
+- Under `NEWTON`, some closed basins that begin below their roots end with 3, though they have an answer.
+- A pond with a surplus of 1e-4 m³ a day stood at 3.4 to 10 m, by the guess. A later hollow can stay filled by a bisection's trial spills.
+- One `drain` after a site was wiped was refused for its former folder while all results were whole.
+- By reading, arrays of zones skip the check of the projection.
 
 ## What the fixes since `c0bd6c09` cost
 
@@ -152,4 +157,8 @@ Two tests failed only at a load of about 200, or beside six busy loops a core, a
 - `test_a_job_runs_beside_an_endless_one_and_a_cancelled_job_has_no_result` had no first report in 60 s, once, while workers were set aside one after another. Its job was then left running, and two later tests on that cluster waited in vain, presumably behind it.
   Beside ten busy loops on its two cores the same job made no report in 60 s at the first try, and its workers were set aside for hardly computing. Their numerical threads lower their own priority, so they give way to any other program.
 
-`test_a_job_survives_a_killed_worker` failed once on `45ae07a6`, for the fishery: the first residual that it saw was 2.7e-8, so its kill came too late. `test_every_step_and_scenario_is_right_while_workers_fail` failed once with seven runs on three cores, and its message was not kept. Neither was traced or changed.
+`test_a_worker_that_fails_while_it_drains_does_not_say_that_it_has_drained` failed CI on `f80abde8`, and then 5 runs of 36. Since N727 the last two drains are put off, and it waited for all six to begin. It now counts those, and passed 48 of 48.
+`test_a_job_survives_a_killed_worker` killed too late in 5 runs of 90 under load, where the first snapshot can be the last. It now kills by the twentieth sweep, and passed 80 of 80. An independent check calls it slightly weaker, since the kill may come before any snapshot.
+The same kind of check calls the rainless bowl's limit of 50 reports looser than its 100 sweeps were, though it now holds the heads too.
+At a load of 130 on 32 cores, `test_a_job_that_moves_keeps_the_vectors_of_its_audited_reports`, `test_nor_if_the_job_steps_down_from_the_tiers` and `test_guests_are_shown_follow_a_new_lead_and_are_no_copies` each ran out of time once. Each passed 9 of 9 at a load of 20, and none was changed.
+`test_every_step_and_scenario_is_right_while_workers_fail` and `test_a_crowd_looks_at_a_long_queue_of_large_jobs` each failed once under heavy load. The second needs a gauge that `/metrics` leaves out when its read fails. Neither was changed.

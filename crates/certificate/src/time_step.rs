@@ -12,11 +12,17 @@ use crate::Equations;
 impl Equations {
     /// Takes the present right-hand side for a step's forcing. `rows` are the patch as it was stored, and `past` has the
     /// stored heads of its own rows. The overlap, which no tally reads, is left with its forcing alone.
+    /// The steps of formats up to 10 are checked by their own rule, which `resets_lone_cells`.
     ///
     /// Returns `None` if the rows store no water, or the heads are not theirs.
-    pub fn after(self, rows: &Bytes, past: Bytes, past_hash: Hash) -> Option<Self> {
+    pub fn after(self, rows: &Bytes, past: Bytes, past_hash: Hash, resets_lone_cells: bool) -> Option<Self> {
         let past = Slab::<f64>::from_bytes(past).filter(|past| past.len() == self.patch.own_rows())?;
-        let rhs = Reservoirs::of(&self.patch, rows)?.rhs_after(&self.rhs, &past)?;
+        let reservoirs = Reservoirs::of(&self.patch, rows)?;
+        let rhs = if resets_lone_cells {
+            reservoirs.with_held(&self.rhs, &past)?.into()
+        } else {
+            reservoirs.rhs_after(&self.rhs, &past)?
+        };
         Some(Self { rhs, rhs_hash: Self::step_hash(self.rhs_hash, past_hash), ..self })
     }
 

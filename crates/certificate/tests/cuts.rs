@@ -84,7 +84,7 @@ fn a_time_step_is_certified_only_from_the_very_heads_that_were_pinned() {
         let step = chain.0.iter().zip(blobs(used)).map(|(block, heads)| {
             let (mut reservoirs, hash) = (Reservoirs::default(), Hash::of(&heads));
             block.rhs.iter().for_each(|_| reservoirs.push(Reservoir { elastic: CAPACITY, water_table: None }));
-            block.clone().after(&block.patch.encode_with_annex(&reservoirs.annex()), heads, hash).unwrap()
+            block.clone().after(&block.patch.encode_with_annex(&reservoirs.annex()), heads, hash, false).unwrap()
         });
         let (step, mut sum) = (Chain(step.collect(), chain.1.clone()), Tally::default());
         (0..3).for_each(|block| sum.merge(&step.tally(block, &x, &x)).unwrap());

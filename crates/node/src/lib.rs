@@ -20,6 +20,7 @@ mod transport;
 pub use checkup::Checkup;
 pub use credentials::{Credentials, provider as tls_provider};
 pub use error::{Error, Result};
+pub use format::FORMAT;
 pub use runtime::{
     Guest, GuestOptions, Handle, NodeOptions, memory_limit, shared_memory_left, start, start_embedded, try_huge_pages,
     tune_allocator, wake_promptly,

@@ -18,6 +18,9 @@ type Borders = BTreeMap<BlockId, Bytes>;
 
 impl Reader {
     pub async fn verify(&self, progress: &Progress) -> Result<Verification> {
+        if self.format != freewheel_node::FORMAT {
+            return Err(Error::invalid(Check::OF_ANOTHER_BUILD));
+        }
         let tally = self.tally(None, progress).await?;
         let rhs = self.rhs_hashes();
         let residual = tally.residual(&self.layout, &self.rows.pinned().blocks, &rhs).map_err(void)?;
@@ -120,8 +123,9 @@ impl Reader {
             rhs,
             past,
             values,
-            centre,
             borders,
+            centre,
+            resets_lone_cells: self.resets_lone_cells,
         })
         .expect("a check has a binary form");
         let call = Call::new(Method::POST, "/v1/checks").bulk(check.into());

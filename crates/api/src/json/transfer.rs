@@ -50,9 +50,15 @@ pub struct StoredVector {
     /// Whose layout says where its blocks lie: the job's, unless that has moved since it stored this snapshot.
     pub model: u64,
     pub certified: bool,
+    /// That of the worker's build, whose checks only a client of the same can read. Up to 10 it was not told.
+    #[serde(default)]
+    pub format: u32,
     /// Whether it is a result whose error bound rests on fences that are kept.
     #[serde(default)]
     pub has_fences: bool,
+    /// Whether it is a time step of an earlier version, in which a cell that is joined to nothing left its past head.
+    #[serde(default)]
+    pub resets_lone_cells: bool,
     /// The rule under which it was tallied.
     #[schema(value_type = String)]
     pub face_rule: FaceRule,
@@ -344,10 +350,16 @@ pub struct Check {
     pub rhs: BlobName,
     pub past: Option<BlobName>,
     pub values: BlobName,
-    /// If the values are a fence: on which side of which vector.
-    pub centre: Option<(Side, BlobName)>,
     /// Without its neighbours' borders a block answers with its own. With them, it answers with its tally.
     pub borders: Option<BTreeMap<BlockId, Bytes>>,
+    /// If the values are a fence: on which side of which vector.
+    pub centre: Option<(Side, BlobName)>,
+    pub resets_lone_cells: bool,
+}
+
+impl Check {
+    pub(crate) const OF_ANOTHER_BUILD: &str =
+        "this check is not of the build that the workers run, so nothing was checked; verify with that build's command";
 }
 
 #[derive(Debug, Serialize, Deserialize)]

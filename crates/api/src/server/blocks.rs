@@ -194,7 +194,8 @@ async fn findings(State(gateway): Worker, Path(at): BlockPath, Query(of): Query<
     responses((status = 200, content_type = "application/octet-stream", body = String)))]
 async fn check(State(gateway): Worker, body: Body) -> Result<Vec<u8>> {
     let _turn = gateway.turns.acquire().await;
-    let check: Check = postcard::from_bytes(&receive(body, MAX_BLOB_BYTES).await?).map_err(Error::invalid)?;
+    let check: Check = postcard::from_bytes(&receive(body, MAX_BLOB_BYTES).await?)
+        .map_err(|_| Error::invalid(Check::OF_ANOTHER_BUILD))?;
     let (rows, rhs, values) =
         tokio::try_join!(gateway.blob(check.rows), gateway.blob(check.rhs), gateway.blob(check.values))?;
     let past = if let Some(past) = check.past { Some((gateway.blob(past).await?, past.hash)) } else { None };
@@ -210,7 +211,7 @@ async fn check(State(gateway): Worker, body: Body) -> Result<Vec<u8>> {
             .row_by_row()
             .balancing_water(check.is_water_balance);
         if let Some((heads, hash)) = past {
-            equations = equations.after(&rows, heads, hash).ok_or_else(misfit)?;
+            equations = equations.after(&rows, heads, hash, check.resets_lone_cells).ok_or_else(misfit)?;
         }
         if let Some((side, centre)) = centre {
             let centre = Slab::<f64>::from_bytes(centre).filter(|it| it.len() == values.len()).ok_or_else(misfit)?;

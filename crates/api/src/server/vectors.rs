@@ -59,13 +59,16 @@ async fn vector(State(gateway): Worker, Path(id): Path<u64>, Query(which): Query
         tokio::try_join!(gateway.pinned(chosen, model), rows, gateway.pinned(rhs, model), past, gateway.layout(model))?;
     let face_rule = job.face_rule(SnapshotNumber(chosen.id.0));
     let inactive_wells = job.inactive_wells.as_deref().cloned();
+    let resets_lone_cells = certificate.is_some() && past.is_some() && !job.holds_lone_cells;
     let has_fences = certificate.is_some() && job.fences.is_some();
     let (job, certified) = (Job::from(&*job), certificate.is_some());
     Ok(Json(StoredVector {
         job,
         model: model.0,
         certified,
+        format: freewheel_node::FORMAT,
         has_fences,
+        resets_lone_cells,
         face_rule,
         hash,
         values,

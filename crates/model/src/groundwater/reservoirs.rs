@@ -80,7 +80,8 @@ impl Reservoirs {
         Some(rhs.into())
     }
 
-    fn with_held(&self, forcing: &[f64], past: &[f64]) -> Option<Vec<f64>> {
+    /// The `forcing`, plus what each cell held at its `past` head.
+    pub fn with_held(&self, forcing: &[f64], past: &[f64]) -> Option<Vec<f64>> {
         if forcing.len() != self.elastic.len() || past.len() > forcing.len() {
             return None;
         }

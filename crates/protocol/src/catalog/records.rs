@@ -274,6 +274,9 @@ pub struct JobRecord {
     /// The fences below and above its result, if its bound rests on those. Up to format 10 they were not kept.
     #[serde(default)]
     pub fences: Option<Arc<[Dataset; 2]>>,
+    /// Its result is a time step in which a cell that is joined to nothing kept its past head. Up to format 10 none did.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub holds_lone_cells: bool,
 }
 
 /// A model that a job has left for a twin. Blocks never change their sites, so the vectors of its reports until then stay there.
@@ -395,6 +398,7 @@ impl JobRecord {
             result: None,
             witness: None,
             fences: None,
+            holds_lone_cells: false,
         }
     }
 

@@ -273,7 +273,8 @@ impl Beginning {
             step = Slab::from_bytes(heads.clone()).map(|past| LastStep { past, frozen: None });
             let prediction = last_step.zip(guess.as_ref()).filter(|_| may_predict);
             guess = prediction.map(|(last, heads)| last.predict(heads)).or(guess);
-            equations = equations.after(&rows, heads, hash).ok_or("the heads before this step do not fit its rows")?;
+            equations =
+                equations.after(&rows, heads, hash, false).ok_or("the heads before this step do not fit its rows")?;
         }
         if layout.nonlinear.is_none() {
             equations = equations.watching_pins(before.as_deref());
