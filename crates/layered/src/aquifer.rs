@@ -89,16 +89,27 @@ impl Aquifer {
 
     /// The store of the model with this origin. If that was sealed, this must be a true copy of it.
     pub fn reopen(origin: &Origin) -> Result<Self> {
-        let mut aquifer = Self::of(Self::store_of(origin)?)?.on_globe_of(origin)?;
+        let mut aquifer = Self::as_loaded(origin)?;
         aquifer.check_origin(origin)?;
         aquifer.multiply(&origin.multipliers).map(|()| aquifer)
     }
 
     /// The same, of which only the coordinates must be as they were.
     pub fn reopen_grid(origin: &Origin) -> Result<Self> {
-        let aquifer =
-            Some(Self::of(Self::store_of(origin)?)?.on_globe_of(origin)?).filter(|aquifer| aquifer.has_grid_of(origin));
+        let aquifer = Some(Self::as_loaded(origin)?).filter(|aquifer| aquifer.has_grid_of(origin));
         aquifer.ok_or_else(|| invalid!("the model's grid has changed since it was loaded"))
+    }
+
+    /// A model of format 10 or before has the grid that its store gives without a projection's unit of height.
+    fn as_loaded(origin: &Origin) -> Result<Self> {
+        let read = |ignores_heights| {
+            let mut store = Self::store_of(origin)?;
+            store.ignores_heights = ignores_heights;
+            Self::of(store)?.on_globe_of(origin)
+        };
+        let fits = |aquifer: &Result<Self>| aquifer.as_ref().is_ok_and(|it| it.has_grid_of(origin));
+        let current = read(false);
+        if fits(&current) { current } else { Some(read(true)).filter(fits).unwrap_or(current) }
     }
 
     pub(crate) fn store_of(origin: &Origin) -> Result<Store> {

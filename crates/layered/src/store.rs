@@ -57,6 +57,8 @@ pub(crate) struct Store {
     of_unopened_labels: Vec<Map<String, Value>>,
     /// A night's store, and the names that are looked up there instead.
     pub overlay: Option<(Box<Store>, BTreeSet<String>)>,
+    /// Whether it is read as up to format 10, in which a projection's unit of height did not count.
+    pub ignores_heights: bool,
 }
 
 pub(crate) struct Variable {
@@ -173,6 +175,7 @@ impl Store {
                 attributes: group.attributes().clone(),
                 of_unopened_labels,
                 overlay: None,
+                ignores_heights: false,
             }),
         }
     }

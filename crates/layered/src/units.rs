@@ -225,7 +225,7 @@ fn length_of_map(store: &Store) -> Option<StatedUnit> {
 /// An elevation that states its own unit overrules it, as an axis does. A night has the heights of its model.
 fn length_of_heights(store: &Store) -> Option<StatedUnit> {
     let is_stated = all_read(store).any(|it| is_an_elevation(it) && length_of(it).is_some());
-    store.get("top").filter(|_| !is_stated)?;
+    store.get("top").filter(|_| !is_stated && !store.ignores_heights)?;
     let size = Projection::all(store).find_map(|map| map.unit_of_heights())?;
     Some(StatedUnit { size, statement: format!("by the map projection top and bottom are in units of {size} m") })
 }
