@@ -28,7 +28,7 @@ The letter of an ID says which review reported it. The list of promises has IDs 
 | | Losses and wrong answers | Others |
 | --- | --- | --- |
 | A fix was built, and failed, was undone or is partial | J54, J64, N586, N588, N704, N745, N763 | J6, J8, J9, J91, N707, N719, N742, N748 |
-| No time for a fix | | J89, N654, N708, N757, N758, N767 |
+| No time for a fix | | J89, N654, N708, N757, N758 |
 | Nothing beyond what its page tells | | J88, N126, N430 |
 
 These were seen or read, were not tried further, and have no page:
@@ -77,7 +77,7 @@ At `a1239967`, on seed 27012290, in turns, and without `--warm`. The province's 
 | Next night | 2.99, 2.73, 2.91 | 3.58, 3.82, 3.31 |
 | 1,000 workers with one killed | 18.8, 20.0, 27.1 | 19.4, failed, 19.2 |
 
-At `b0c40738`, on seed 27013190, in the same way. By the median the job is 15% slower, and the next night 8%. The night of 68 s is on [N767](N767-a-night-is-not-admitted-for-a-minute.md)'s page.
+At `b0c40738`, on seed 27013190, in the same way. By the median the job is 15% slower, and the next night 8%. The night of 68 s was [N767](N767-a-night-is-not-admitted-for-a-minute.md), which was fixed afterwards.
 
 | | `c0bd6c09` | `b0c40738` |
 | --- | --- | --- |

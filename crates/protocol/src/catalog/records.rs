@@ -275,7 +275,7 @@ pub struct JobRecord {
     #[serde(default)]
     pub fences: Option<Arc<[Dataset; 2]>>,
     /// Its result is a time step in which a cell that is joined to nothing kept its past head. Up to format 10 none did.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[serde(default)]
     pub holds_lone_cells: bool,
 }
 
