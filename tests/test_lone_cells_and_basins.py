@@ -106,3 +106,11 @@ def test_any_other_two_barriers_on_a_face_give_modflows_heads(libmf6, tmp_path, 
     made, flow = walled(tmp_path / "model", blocks, icelltype)
     assert made.run_simulation(silent=True)[0]
     assert door(tmp_path / "model") == pytest.approx(flow.output.head().get_alldata()[-1], abs=1e-4)
+
+
+def test_a_jobs_record_reaches_every_worker_at_which_one_is_submitted(tmp_path):
+    with OperatedCluster(tmp_path, "--workers=6") as cluster:
+        cluster.run("load", "basin:side=20", "--blocks", 6).json()
+        for number, api in enumerate(cluster.apis):
+            job = {"model": "basin", "key": f"k{number}", "edits": [{"unknown": 8, "add": -1 - number}]}
+            assert cluster.run("watch", cluster.ask("POST", "/v1/jobs", job, api=api)["id"]).json()["certified"]

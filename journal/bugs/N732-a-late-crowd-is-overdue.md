@@ -1,6 +1,6 @@
 # N732 A crowd on two slow machines is overdue after a fault
 
-Status: fixed
+Status: open
 
 Found by: the simulator, on `--crowd` 96658840 with its users 4 ms late.
 
@@ -19,5 +19,7 @@ With its users 0 to 4 ms late, the story takes 423, 396, 452, 543 and 597 s in p
 If its fences still stand too far apart, a third waits for the finest, as the second used to.
 
 The story had already come to end in time when J11's fix changed the messages, so it does not show this fix. The strategy's two tests do. The story's limit and seed are as they were.
+
+**What is left.** Once N761's fix had added a flag to each job's record, the story failed again: one job outlasts its user's patience. So the fix does not cover all its draws. That run was not traced, and the test is expected to fail.
 
 **Cost.** A job whose bound cannot be had may seek one more pair of fences before it says so.

@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: the promise check and the timing of `b0c40738`.
 
-Tests: `tests/test_series.py::test_every_step_and_scenario_is_right_while_workers_fail`
+Tests: `tests/test_lone_cells_and_basins.py::test_a_jobs_record_reaches_every_worker_at_which_one_is_submitted`
 
 **How it showed.** `submit` was told "may yet submit" every 4 s, and gave up after a minute. That broke promise S12 in three runs of `bench/audit`, and one timed night took 68 s. Three clients that submit edits to nine workers got 3 failures where `f80abde8` did 127 jobs.
 
