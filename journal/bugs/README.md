@@ -28,7 +28,7 @@ The letter of an ID says which review reported it. The list of promises has IDs 
 | | Losses and wrong answers | Others |
 | --- | --- | --- |
 | A fix was built, and failed, was undone or is partial | J54, J64, N586, N588, N704, N745, N763 | J6, J8, J9, J91, N707, N719, N732, N742, N748 |
-| No time for a fix | | J89, N654, N708, N757, N758 |
+| No time for a fix | | J89, N654, N708, N757, N758, N768 |
 | Nothing beyond what its page tells | | J88, N126, N430 |
 
 These were seen or read, were not tried further, and have no page:
