@@ -4,7 +4,7 @@ Independent reviews of `9350df9` and `c3f1440b` looked for ways to lose data, gi
 Each bug that they found has a page [in this folder](.), named `ID-some-words.md`. It says whether the bug is fixed or open, who found it, which tests show it, how it showed,
 its cause, the fix and what that cost, and any attempt that failed.
 
-An open bug has a test that is expected to fail, with its ID in the reason, and a line in [the known issues](../../README.md#known-issues).
+An open bug has a test that is expected to fail, with its ID in the reason, and a line in [the known issues](../../docs/known-issues.md).
 A bug with any part left is open.
 
 The line `Found by:` names the review, check or test that found the bug, or says that this is not recorded.
