@@ -112,6 +112,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [guests.md](guests.md) | A scheduler's nodes, which compute and keep nothing |
 | [transport.md](transport.md), [storage.md](storage.md), [runtime.md](runtime.md) | Sockets, disks, memory and threads |
 | [etcd-and-libraries.md](etcd-and-libraries.md) | What we depend on |
+| [the-manual.md](the-manual.md), [the-methods.md](the-methods.md), [changes-in-formats-5-to-11.md](changes-in-formats-5-to-11.md) | The site and its budget of words; what it leaves to contributors |
 | [api-and-client.md](api-and-client.md), [python-package.md](python-package.md) | What people touch |
 | [library.md](library.md) | The solver object: when to factorise, when to set up again, and one library for every language |
 | [under-modflow.md](under-modflow.md) | Taking the place of MODFLOW's linear solver |

@@ -33,7 +33,7 @@ An independent review held the documents at `a75dfef3` to [the list of promises]
 | G26: no later job solves for a witness | A later job tailors one if the model's amplification cannot prove its `max_error`. It used to fail | [K3](bugs/K3-second-job-cannot-prove.md) |
 | O1: after a stop, processes start in any order and jobs resume | The order is still free. But nothing runs or is answered until most machines of some site have started, or the rest are forgotten. A new cluster waits for every member of etcd | [X9](bugs/X9-confirmation-told-before-it-is-remembered.md), [O5](bugs/O5-added-members-make-a-second-cluster.md) |
 | G34: one sick machine is not waited for while two others are well | It is, if its disk has been sick since the cluster had only two machines, or no site of two. The wait began then, and adding machines no longer ends it. So it is, in a cluster of any size, if its disk was sick and behind at an upgrade from a build that did not note how the roster grew | [X9](bugs/X9-confirmation-told-before-it-is-remembered.md) |
-| O5: unended jobs move to a model that is loaded again | One with edits, stresses or `--rhs` moves when it is submitted again. A simulation must be begun again. Such jobs used to move, or wait, and never end. [A few others stay too](../docs/operating.md#when-things-go-wrong) | [D13](bugs/D13-moved-job-stays-paused.md), [D9](bugs/D9-batch-stays-with-lost-site.md), [N35](bugs/N35-job-moves-where-it-does-not-fit.md) |
+| O5: unended jobs move to a model that is loaded again | One with edits, stresses or `--rhs` moves when it is submitted again. A simulation must be begun again. Such jobs used to move, or wait, and never end. [A few others stay too](../docs/runbook.md#a-site-is-gone) | [D13](bugs/D13-moved-job-stays-paused.md), [D9](bugs/D9-batch-stays-with-lost-site.md), [N35](bugs/N35-job-moves-where-it-does-not-fit.md) |
 | G12: a paused job resumes when the same data is loaded again | Not if an earlier version stored the model, and it has islands, closed parts, or dry cells that now seal. Its rows now differ, so load it under another name and submit again | [M3](bugs/M3-dry-cells-carried-the-water.md), [N4](bugs/N4-layered-islands-get-any-level.md), [N45](bugs/N45-an-idle-outlet-leaves-an-island-at-any-level.md), [N54](bugs/N54-a-closed-box-with-a-current-was-pinned-upstream.md) |
 
 Otherwise promises G34 and G37, on one sick machine and on full disks, stand as they were worded. But where the disks of *most* of a site's machines hang or fail, every site now refuses requests about models and jobs. That is X9's cost too.

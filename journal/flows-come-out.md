@@ -54,3 +54,25 @@ A time step is solved sooner than a steady state, and has as many flows. Six mon
 - MODFLOW 6.2.1, which CI has, stores water elastically under a water table by another law. Against that version the models have none there.
 - ZONEBUDGET 6.8.1 read the tutorial's budget and grid files, and gave our zone budgets to the seven digits that we print.
 - One well seemed to be out by 0.4% of the total. It lay in a fixed head, where it does nothing in either program: the check had compared it with its rate.
+
+## Accuracy and time
+
+`bench/flows` solves 100 random models with systems, `k_y`, screens, fixed heads, barriers, holes and evapotranspiration. Half have dates, half upstream weighting and dry cells, and half degrees.
+
+| Against MODFLOW 6.8.1 | Largest difference |
+| --- | --- |
+| Heads | 7.6e-7 m |
+| Any flow, but those between fixed heads | 1.1e-8 of the model's inflow |
+| Any line of a zone budget | 6.0e-8 of it |
+
+The times are for the model of `bench/national.py --side 800`, which has 2.8 million active cells and 15 systems, on three cores of a busy machine.
+The first column has medians of six runs. In the lab, six workers at three sites have Riverbend's links.
+
+| | `freewheel solve` | In the lab | Between sites |
+| --- | --- | --- | --- |
+| Solving, after the load | 2.4 s | 3.0 s | 9 MB |
+| All flows as Zarr, 91 MB | 1.5 s | 2.3 s | 19 MB |
+| Budgets of about 70 zones | | 1.4 s | 0.4 MB |
+| All flows as NetCDF, 870 MB, in one run | 2.0 s | 6.8 s | 132 MB |
+
+These bytes leave out [the spare copies](../docs/copies.md) of a result, which cross meanwhile. What Zarr sends between sites is the lesser part of each chunk on their borders. So it grows with the grid's side and with `--chunk`, and not with the area.

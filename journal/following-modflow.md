@@ -56,3 +56,29 @@ Confined models, those with `NEWTON`, and `own_equations` skip the iterations.
 ## Not built
 
 A store cannot make a cell inactive part of the way through, so `import` refuses 9 to 12% of these models. That needs `active` to vary in time.
+
+## Heads beside MODFLOW's
+
+Against heads from MODFLOW 6.7, with the default `rtol`:
+
+| Model | What it has | Its `OUTER_DVCLOSE` | Largest difference |
+| --- | --- | --- | --- |
+| Nested grid | DISU, CHD, RCH | 1e-8 | 2.8e-10 |
+| Freyberg | Water table, CHD, RIV, WEL, RCH | 1e-8 | 2.2e-8 |
+| TWRI | Five layers, water table, HFB, CHD, DRN, WEL, RCH | 1e-3 | 4.5e-4 |
+
+MODFLOW's heads for Freyberg are themselves 5.1e-8 from the exact solution, so [no right answer is within its closure](nonlinear.md). All three are steady.
+DISV and perched flow are tested against closed forms.
+
+Heads from MODFLOW 6.7, and ours at the default tolerance:
+
+| Model | What it has | Dry cells | Largest difference in a wet cell |
+| --- | --- | --- | --- |
+| Five [hillsides](../tests/modflow_cases.py), which the tests run | Newton, cells that dry and wet again, a barrier, evapotranspiration as arrays and in segments | up to 106 of 216 | 6e-6, in dry cells too |
+| MODFLOW's example `zaidel` | Newton, down a staircase | 0 | 5e-6 |
+| `bcf2ss-p02a` | Newton, two layers, wells | 52 | 1e-4 |
+| `bump-p01a`, `bump-p01c` | Newton, round a dry hill | 416, 129 | 1e-4, 2e-6 |
+| `nwt-p02a` | Newton, a mound that rises through dry layers, in 30 steps | 11,594 | 3e-5 |
+
+MODFLOW rounds off the corners of a cell's wet part over a millionth of its thickness, and we do not. A dry cell with nothing beneath it
+has no one head in MODFLOW, so there the two may differ by metres.

@@ -76,3 +76,8 @@ That is two thirds of a core for two full links in both directions. `splice` wou
 | Hangs | 0.40 to 1.53 |
 
 Beside 20,000 silent and babbling callers, a gateway had 1,011 more sockets and 2 MB more memory, and the slowest of 22 jobs took 1.2 s. Those two trials ran on three cores of a busy computer.
+
+## What a gateway costs
+
+On 32 cores of an AMD EPYC, behind links of 200 Mbit/s and 40 ms each way, a basin of 24 million unknowns is certified in 2.27 s through firewalls and gateways, and in 2.25 s without. Those are medians of five,
+by `bench/consortium --only gateway_cost`. Losing one of two gateways adds 0.3 to 0.8 s to a small job if it is killed, and up to 1.7 s if it hangs or loses power (36 faults as in `--only gateways`, on three cores). Allow a gateway one core for two such links.

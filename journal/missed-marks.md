@@ -31,11 +31,11 @@ We set hard marks before building. Those that were met are beside their measurem
 | [A flooded link](pacing.md#on-new-seeds): fresh values, and their age | 80%; its mark | 78 to 82%; 0.4 to 1.6 times the mark | The link is 92 to 98% busy, and at times overfilled |
 | [Transport](other-systems.md) against PETSc, where it recirculates or dispersion rules | no slower | 1.5 times | Met where it passes through, in two seeds of three |
 | [PageRank](other-systems.md#pagerank) against the power iteration, on graphs with no communities | no slower | 2.2 to 2.7 times | Reading, cutting and set-up take as long as its 20 steps. Met on crawls |
-| [An error bound](../docs/accuracy.md#witnesses) on the basin | one more solve | 1.8 times the sweeps, about twice the time; 4.2 times on one basin of 22 | The witness meets the same slow places |
+| [An error bound](../docs/tolerances.md#witnesses) on the basin | one more solve | 1.8 times the sweeps, about twice the time; 4.2 times on one basin of 22 | The witness meets the same slow places |
 | [Sweeps on real systems](other-systems.md) | twice the basin's 34 | `keating` 74, `freyberg` 224 | Their blocks sweep faster than a message travels |
 | [Small random aquifers](hard-aquifers.md) that certify | 99.9% | 99.7% on 2,000 new seeds; all with upstream weighting | The standard formulation can swing for ever on steep ground; perched water is not yet explained |
 | [MODFLOW's examples](under-modflow.md#modflows-examples) whose heads match its own to its closure | 56 of 58 | 40; 17 more are within 2e-5, and one is 0.015 off | Its closure bounds its last step and not its error. In the worst case the error is shown to be MODFLOW's |
 | [100 right-hand sides](library.md#rent-or-buy) against PyAMG | a third | 0.20 to 0.41 on a loaded machine; 0.20 to 0.32 in the last three pairs | Not measured on a quiet one |
-| [`freyberg` against MODFLOW](../docs/python.md#modflow-6) | 1e-8 | 2.2e-8 | MODFLOW's own heads are 5.1e-8 from the exact solution |
+| [`freyberg` against MODFLOW](../docs/modflow.md#solving-without-modflow) | 1e-8 | 2.2e-8 | MODFLOW's own heads are 5.1e-8 from the exact solution |
 
 [promises.md](checks-of-the-promises.md#the-outside-check) lists the fault runs that were not clean.

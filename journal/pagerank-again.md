@@ -119,3 +119,18 @@ With huge pages forbidden, reading and cutting took 0.95 to 1.10 s against 0.74 
 
 **One run took 8.6 s to read and cut two million pages, and we do not know why.** 250 starts of 32 workers showed no pause in the protocol. Huge pages were slow on that machine
 just then, and the watch had a hole that would fit: it ignored any interval in which memory grew by under 4 MiB, as it does when pages are slowest. That is now 1 MiB. The pause has not been reproduced.
+
+## How a graph is solved
+
+Nothing needs choosing. A few breadth-first searches tell a *small world* from a mesh. A small world has no short cuts to find, so
+its blocks are runs of consecutive rows with no overlap, and each imports only the values that it uses. **Number pages so that
+linked ones are near**, as sorting a crawl by address does: the numbering is the only locality that is used. The method is `plain`,
+which gives a dominant block Gauss-Seidel sweeps in place of multigrid.
+
+- **Blocks end between communities** where they can, and a sweep nearly solves its block. So closed sites, which hold a power iteration to its
+  worst rate, cost few sweeps.
+- **The sum of the scores is kept right** at every sweep, as a power iteration keeps it. That needs `--pagerank`, teleport weights that are not
+  negative, one site, and at most 512 blocks. Without it a well-mixed graph takes three or four times the sweeps at a damping of 0.85, and far more near 1.
+
+Where few links stay within a block, every sweep sends about as many values as there are links, and the slow link sets the pace.
+[The results](../docs/results.md#other-systems) have both cases.

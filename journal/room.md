@@ -95,3 +95,11 @@ Our first try ended jobs that fitted. Freed memory lay at the ends of the system
 - Admission counted only blocks. A top that fitted on no worker was admitted, and waited for ever.
 - A lead that had not yet made a plan reported no memory at all, and a load just after a cluster's start was refused. A site's room now says how many machines it is of.
 - The review's own scenario asks that a job *converge* in a fifth of the memory that it needs, and counts a refusal as a failure. We refuse it, or end it.
+
+## The rules at a limit
+
+A worker that comes near its limit drops its set-ups and says so, and their jobs go on from their checkpoints. So does one that has a quarter more than was estimated, when a twentieth is all that is left of its machine or its control group, and that is under four times its own size.
+It then takes a fifth less of that model by that method, for as long as
+that job runs and five minutes more, unless another model or a request was taking memory just then. Jobs that are too large only together take turns. If a site cannot hold one by itself although none of its workers is down, it ends as not certified, with that reason, and the next one starts.
+A worker can keep only within a limit that it knows of, so give it `--memory-mb` if anything but the kernel kills by size. Failing that, it learns the same from being killed three times in a row while its memory grows,
+for five minutes or until it is restarted between jobs. Neither lesson is held against any other model.

@@ -75,3 +75,13 @@ In a small run the emulator took half of it.
 - If every copy of an archived manifest is lost, at all sites, a block with two versions is not shipped, since nobody can tell which counts (seed 5001098). That is left so, and shown as a backlog.
 - [N331](bugs/N331-a-filed-manifest-has-no-spares-at-its-site.md), which led to [N332](bugs/N332-another-version-hid-a-lost-block.md) and [N333](bugs/N333-a-spare-that-gave-way-was-still-counted.md).
 - Twice the story destroyed a second rack before a model had been repaired from the first. The auditor now wants equations in two racks as well.
+
+## What copies cost
+
+In the lab, with 24 million cells on an idle machine of 32 cores and links of 200 Mbit/s:
+
+| | Measured | At two billion cells, extrapolated | Command |
+| --- | --- | --- | --- |
+| A night could be read without its site after | 1.6 s | 2 minutes | `bench/off-site copying` |
+| A model has crossed after | 12 s | 15 minutes | the same |
+| The main job, while copies are being made | 2 to 4% slower, within its spread | | `bench/off-site jobs`, against `--no-spares` |

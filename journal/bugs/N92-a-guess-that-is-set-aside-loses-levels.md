@@ -8,7 +8,7 @@ Tests: `tests/test_islands.py::test_an_island_is_at_its_initial_head_whatever_be
 
 **How it showed.** Under the standard formulation, a mainland had a dry hill, and two islands had initial heads of 20 and 14 m. From a guess of 25 m the job said that it started again from above, and certified the islands at 20 and 14 m. `9350df9` left them at 25.
 An independent tester found it far commoner than that: under the standard formulation and the default method, a pinned island's own dry slope cost it its guess in 16 runs of 16.
-Any level solves their equations, so the certificate is true, but an island is [meant to stay near the guess](../../docs/python.md#islands).
+Any level solves their equations, so the certificate is true, but an island is [meant to stay near the guess](../../docs/models.md#islands).
 
 **Cause.** A job sets its guess aside if [dry cells could be wet](G9-a-night-kept-yesterdays-dry-wells.md), or if its method [goes astray from it](N39-nonlinear-tiers-cycle-from-a-random-guess.md). The next run has no guess at all, so each island starts at its `initial_head`.
 
