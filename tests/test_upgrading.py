@@ -35,6 +35,8 @@ FORMAT_9 = ROOT / "tests/data/format-9.zip"
 """Written by 95704dc2."""
 FORMAT_10 = ROOT / "tests/data/format-10.zip"
 """Written by 6593cca4."""
+FORMAT_11 = ROOT / "tests/data/format-11.zip"
+"""Written by 3ea999a3."""
 WATERED_WELL = ROOT / "tests/data/format-3-watered-well.zip"
 """Written by 6d137ec4, with `fill_with_a_watered_well`."""
 OBSERVED_HOLE = ROOT / "tests/data/format-4-observed-hole.zip"
@@ -66,8 +68,8 @@ def assert_refuses_and_changes_nothing(cluster, complaint):
 
 @pytest.mark.parametrize(
     "stored",
-    [FORMAT_2, FORMAT_3, FORMAT_4, FORMAT_5, FORMAT_6, FORMAT_7, FORMAT_8, FORMAT_9, FORMAT_10],
-    ids=range(2, 11),
+    [FORMAT_2, FORMAT_3, FORMAT_4, FORMAT_5, FORMAT_6, FORMAT_7, FORMAT_8, FORMAT_9, FORMAT_10, FORMAT_11],
+    ids=range(2, 12),
 )
 def test_what_an_earlier_format_stored_is_read_and_then_closed_to_its_build(cluster, tmp_path, stored):
     said = put_back(cluster, stored)
