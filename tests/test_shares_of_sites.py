@@ -15,7 +15,7 @@ ABSENCE_S = 10
 def test_a_site_that_is_silent_for_a_moment_gets_its_share_of_a_model_that_is_loaded_just_then(tmp_path):
     """So it is while its lead changes. The pause lasts longer, so that the load cannot miss it."""
     command = [program("freewheel"), "load", "basin:side=20", "--blocks=4", "--json"]
-    environment = os.environ | {"FREEWHEEL_HOME": str(tmp_path), "FREEWHEEL_LOG": "freewheel_api=debug"}
+    environment = os.environ | {"FREEWHEEL_HOME": str(tmp_path), "FREEWHEEL_LOG": "freewheel_client=debug"}
     with OperatedCluster(tmp_path, "--sites=2", "--workers=4") as cluster:
         far = [worker["machine"] for worker in cluster.plan["workers"] if worker["site"] == 1]
 
@@ -36,7 +36,7 @@ def test_a_site_that_is_silent_for_a_moment_gets_its_share_of_a_model_that_is_lo
 
 def test_so_does_one_whose_second_machine_is_still_starting(tmp_path):
     command = [program("freewheel"), "load", "basin:side=20", "--blocks=4", "--json"]
-    environment = os.environ | {"FREEWHEEL_HOME": str(tmp_path), "FREEWHEEL_LOG": "freewheel_api=debug"}
+    environment = os.environ | {"FREEWHEEL_HOME": str(tmp_path), "FREEWHEEL_LOG": "freewheel_client=debug"}
     with OperatedCluster(tmp_path, "--sites=2", "--workers=4") as cluster:
         late = next(worker["machine"] for worker in cluster.plan["workers"] if worker["site"] == 1)
 

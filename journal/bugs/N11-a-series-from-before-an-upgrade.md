@@ -11,7 +11,7 @@ same 17.46 m, where 25.22 m is right, though the changelog says to solve it agai
 
 **Cause.** A batch's name and a step's key followed from the members as they are written, and those had come to mean other equations, or other derived models.
 
-**Fix.** Both have an edition in them (`api/src/json/series.rs`), which rises when that happens. The test uses what `9350df9` really stored, and failed before. The case above now gives 25.22 m.
+**Fix.** Both have an edition in them (`wire/src/json/series.rs`), which rises when that happens. The test uses what `9350df9` really stored, and failed before. The case above now gives 25.22 m.
 
 **Cost.** Every batch, and all time steps that are given as edits, are solved once more when they are run again after the upgrade. An earlier batch still goes on, and `freewheel batches ID` collects it.
 

@@ -10,7 +10,7 @@ Tests: `tests/test_shares_of_sites.py::test_a_site_that_is_silent_for_a_moment_g
 
 **Cause.** A new model was shared among the sites that were in reach at one instant. Only a repeated load waited for a site that had just fallen silent.
 
-**Fix.** A load that finds a site silent waits until that can store again, or is absent (`api/src/client/cutting.rs`). The test pauses a site's workers, and fails on `a75dfef3`, 3 times of 3.
+**Fix.** A load that finds a site silent waits until that can store again, or is absent (`client/src/cutting.rs`). The test pauses a site's workers, and fails on `a75dfef3`, 3 times of 3.
 Twelve loads just after a lead was killed missed the moment, with the fix and without it.
 
 **Cost.** A load within ten seconds of a site's loss, or of a new coordinator's looking for a lost site, waits for up to ten seconds. That of a small model, which takes one site, does not.

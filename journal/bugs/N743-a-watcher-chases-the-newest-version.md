@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: staging [N742](N742-a-client-of-a-thousand-workers-gave-up.md).
 
-Tests: `tests/test_unconfirmed_news.py::test_a_watcher_is_told_how_far_the_job_has_got_unconfirmed`, `crates/api/src/client/patience.rs::a_job_is_waited_for_only_while_its_unconfirmed_version_rises`
+Tests: `tests/test_unconfirmed_news.py::test_a_watcher_is_told_how_far_the_job_has_got_unconfirmed`, `crates/client/src/patience.rs::a_job_is_waited_for_only_while_its_unconfirmed_version_rises`
 
 **How it showed.** Three workers ran a job, and each `fsync` was made to take 2.5 s. The job's record changed every 5 s, but `submit --wait` heard nothing for up to 90 s, and all that time counted against its patience.
 

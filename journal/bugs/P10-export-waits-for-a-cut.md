@@ -8,7 +8,7 @@ Tests: `tests/test_detours.py::test_an_export_goes_round_a_cut_between_two_sites
 
 **How it showed.** Two sites cannot reach each other, and the user is at the third. `fetch --out x.npy` works, and `fetch --out heads.zarr` waits for as long as the cut lasts. The outside check (`sick`, seed 27010801) also saw an export wait when one worker had no route out of its site, which by reading is the same.
 
-**Cause.** A chunk on a border between sites has one writer, which asked the other site's holders directly (`api/src/client/export.rs`).
+**Cause.** A chunk on a border between sites has one writer, which asked the other site's holders directly (`client/src/export.rs`).
 
 **Fix.** The writer's calls now go round the cut, as [P4](P4-series-wait-for-a-cut.md) says. The tests fail on `9350df9`, and the review's reproduction now passes.
 

@@ -8,7 +8,7 @@ Tests: `tests/test_repeats_after_a_reload.py::test_a_night_with_other_wells_in_a
 
 **How it showed.** A site is away, the model is loaded again, and the site returns. A night that moved a well in a water table is run again with its key, and is refused: "the model called valley+baeb… has other data, or is cut differently".
 
-**Cause.** `api/src/client/forced.rs` named the night's model by its parent's name and the key, and stored it again with the layout of the reloaded parent.
+**Cause.** `client/src/forced.rs` named the night's model by its parent's name and the key, and stored it again with the layout of the reloaded parent.
 
 **Fix.** That of [D4](D4-a-scenario-on-a-deleted-aquifer.md). The night's model is named by its parent's number, so the reloaded parent gets one of its own. That is a twin of the first,
 and the repeat is compared with its job there. The test was seen to fail before, and the review's reproduction now gives the same job twice.

@@ -8,7 +8,7 @@ Tests: `tests/test_detours.py::test_a_load_from_zarr_goes_round_a_worker_that_ha
 
 **How it showed.** One worker of three loses its route to the other sites. A plain job is certified. A load from Zarr, a night with `--stresses` and a batch of nights wait for as long as the cut lasts.
 
-**Cause.** `inventories` (`api/src/client/copies.rs`) gives every quick worker of a site a part of the store to hash, and waits for all. It called each directly, even one that was reached only by a detour.
+**Cause.** `inventories` (`client/src/copies.rs`) gives every quick worker of a site a part of the store to hash, and waits for all. It called each directly, even one that was reached only by a detour.
 
 **Fix.** The call now reaches that worker through another, as [P4](P4-series-wait-for-a-cut.md) says. The tests fail on `9350df9`, and the review's reproduction now passes.
 

@@ -8,11 +8,11 @@ Tests: `tests/test_detours.py::test_a_batch_goes_round_a_cut_between_the_coordin
 
 **How it showed.** The coordinator's site and one other cannot reach each other, and the third reaches both. A batch submits none of its members, and a simulation stops after its first step. Both say `running`, with no obstacle.
 
-**Cause.** The feeder runs beside the coordinator as an ordinary client, and called each block's home directly (`api/src/client/commission.rs`). Only the workers' own letters took detours.
+**Cause.** The feeder runs beside the coordinator as an ordinary client, and called each block's home directly (`client/src/commission.rs`). Only the workers' own letters took detours.
 
 **Also seen.** In [the outside check](../checks-of-the-promises.md#the-outside-check) at `53ee90c` (`sick`, seed 27011101), a batch waited while the coordinator was cut from one worker of its own site.
 
-**Fix.** Every call to a particular worker, a user's or a worker's, passes through one function, which goes round a cut (`api/src/client/detours.rs`). When a call is late the client knocks directly and through two machines of each site,
+**Fix.** Every call to a particular worker, a user's or a worker's, passes through one function, which goes round a cut (`client/src/detours.rs`). When a call is late the client knocks directly and through two machines of each site,
 and then takes the way that answered. The relay streams the call on (`api/src/server/relay.rs`), and may use one more relay itself. It wants the token, and calls only APIs that are on the roster, since its certificate would open etcd.
 A blob that one worker fetches from another, such as an archived result's manifest, takes the same way. The tests of cuts fail on `9350df9`, and the review's reproduction now passes.
 

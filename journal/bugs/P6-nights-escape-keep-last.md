@@ -8,7 +8,7 @@ Tests: `tests/test_repeats.py::test_nights_with_other_wells_in_a_water_table_run
 
 **How it showed.** The nightly command runs on a valley whose wells pump from a water table and change each night. With `--keep-last 2`, five of five results stay, each with a whole model, and every night is told that there is no last job to start from.
 
-**Cause.** `coordinator/expiry.rs` and `api/src/client/mod.rs` compare the job's own model, and nothing records which model that was made from.
+**Cause.** `coordinator/expiry.rs` and `client/src/lib.rs` compare the job's own model, and nothing records which model that was made from.
 
 **Fix.** A model that was made for other wells, by a night or by edits and outside any series, [stands in for](../../crates/protocol/src/catalog/derivation.rs) its parent under both options, and is deleted with its last expired job. The fix of G7 had brought edited wells under this bug too. Jobs with other coefficients still count on their own model, which they share: the document could be read either way, and this reading deletes nothing that was kept before.
 

@@ -8,7 +8,7 @@ Tests: `crates/simulator/src/story/scenes/audits.rs::every_audited_vector_keeps_
 
 **How it showed.** An audited job keeps 256 vectors, but halves its history at 128 reports. For 64 of 131 snapshots `verify` compared nothing, and ended with 0.
 
-**Cause.** `is_none_or` in `api/src/client/verify.rs`, and the thinning in `JobRecord::add_report`.
+**Cause.** `is_none_or` in `client/src/verify.rs`, and the thinning in `JobRecord::add_report`.
 
 **Fix.** A report is never thinned away while its vector is stored, and `verify` refuses a snapshot that has no report.
 

@@ -65,7 +65,7 @@ class Cluster:
         """As `freewheel.inspect`, but of a stored model, whose blocks are read where they lie."""
         return Inspection.from_json(self._run("inspect", self._name(model), model=True))
 
-    # For the job's options that are off by default, see `Submission` in crates/api/src/json/submission.rs.
+    # For the job's options that are off by default, see `Submission` in crates/wire/src/json/submission.rs.
     def submit(
         self,
         model: Model | str,
@@ -151,7 +151,7 @@ class Cluster:
         ended.certified()
         return ended
 
-    # `uncertified` is off by default: see `Which::uncertified` in crates/api/src/json/transfer.rs.
+    # `uncertified` is off by default: see `Which::uncertified` in crates/wire/src/json/transfer.rs.
     def fetch(self, job: Job | int, start: int = 0, end: int | None = None, *, uncertified: bool = False) -> Vector:
         """`x[start:end]` of a certified result, checked against the certificate's hash.
 
@@ -182,7 +182,7 @@ class Cluster:
             x: Vector = np.load(out)
         return x
 
-    # For the job's options that are off by default, see `Submission` in crates/api/src/json/submission.rs.
+    # For the job's options that are off by default, see `Submission` in crates/wire/src/json/submission.rs.
     # `cells` is off by default: see `InputOptions::cells` in crates/cli/src/commands/options/input.rs.
     def solve(
         self,

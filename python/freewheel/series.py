@@ -118,7 +118,7 @@ def scenarios(
     return _outcomes(_run(model, {"scenarios": members}, options))
 
 
-# `observe` keeps only those zones: see `BatchPlan::keep_only` in crates/api/src/json/batch.rs.
+# `observe` keeps only those zones: see `BatchPlan::keep_only` in crates/wire/src/json/batch.rs.
 def batch(model: Model | Matrix, members: Mapping[str, Member], **options: Unpack[Options]) -> "xarray.Dataset":
     """Solves an ensemble, and keeps of each member only its certificate and the values of `observe`,
     which must be given.

@@ -15,7 +15,7 @@ const GRAPH: &str = "mesh:side=16";
 /// A worker of three threads that holds a gallery model in four blocks, sent as a user's own system would be.
 async fn loaded(name: &str) -> (Client, System) {
     let system = name.parse::<Gallery>().unwrap().system(1).unwrap();
-    let client = Client::embedded(freewheel_node::start_embedded(3).unwrap());
+    let client = freewheel_api::embedded(freewheel_node::start_embedded(3).unwrap());
     let cut = Cut { blocks: Some(4), overlap: None };
     client.load("model", Source::System(system.clone()), cut, &Progress::default()).await.unwrap();
     (client, system)

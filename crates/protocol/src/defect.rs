@@ -19,6 +19,11 @@ pub const MOST_DEATHS: u32 = 2;
 const MOST_KEPT: usize = 16;
 const MOST_REASON_BYTES: usize = 400;
 
+/// Why some work has been given up.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Defect(pub String);
+
 /// The job, the submission or the dataset that a task is for. No two of those have the same number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Culprit(pub u64);
@@ -49,13 +54,13 @@ impl From<DatasetId> for Culprit {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Defect {
+struct Evidence {
     strikes: u32,
     why: String,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Defects(BTreeMap<Culprit, Defect>);
+pub(crate) struct Defects(BTreeMap<Culprit, Evidence>);
 
 impl Defects {
     /// A broken invariant or an unsound block is not given a second try.
@@ -87,7 +92,7 @@ impl Defects {
 
     fn add(&mut self, culprit: Culprit, strikes: u32, why: &str) {
         let why = why[..why.floor_char_boundary(MOST_REASON_BYTES)].into();
-        let defect = self.0.entry(culprit).or_insert(Defect { strikes: 0, why });
+        let defect = self.0.entry(culprit).or_insert(Evidence { strikes: 0, why });
         defect.strikes = defect.strikes.saturating_add(strikes);
     }
 }

@@ -244,7 +244,7 @@ pub struct Departure {
     pub timetable: Option<Arc<str>>,
 }
 
-// For the options that are off by default, see `Submission` in crates/api/src/json/submission.rs.
+// For the options that are off by default, see `Submission` in crates/wire/src/json/submission.rs.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct JobOptions {
     pub tolerance: Tolerance,

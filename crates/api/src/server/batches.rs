@@ -83,7 +83,9 @@ async fn start_batch(
         let [own, of_last] = names.map(|name| others().find(|series| series.spec.name == name));
         plan.from_last = own.is_none() && of_last.is_some_and(|it| it.spec.start.map(|start| start.job.0) == from_job);
     }
-    let shorter = others().filter(|series| plan.extends(&series.spec, &client)).max_by_key(|series| series.spec.length);
+    let shorter = others()
+        .filter(|series| plan.extends(&series.spec, |name| client.own(name)))
+        .max_by_key(|series| series.spec.length);
 
     let (name, length, is_chain) = (client.own(plan.series_name()), plan.length(), plan.has_steps());
     let stored = SeriesPlan::Batch(plan.without_wishes());

@@ -119,7 +119,7 @@ async fn checkup(
     Query(Examination { peers }): Query<Examination>,
 ) -> Result<Json<Checkup>> {
     let peers = peers.split_terminator(',').map(address_of_worker).collect::<Result<Vec<_>>>()?;
-    Ok(Json(freewheel_node::Checkup::of(&gateway.handle, &options, &peers).await.into()))
+    Ok(Json(super::checkup::told(freewheel_node::Checkup::of(&gateway.handle, &options, &peers).await)))
 }
 
 /// Such a drain would be put off until the site grows, when nobody expects it any more.

@@ -5,6 +5,7 @@ mod anticipation;
 mod batches;
 mod blocks;
 mod changes;
+mod checkup;
 mod chores;
 mod cluster;
 mod doorman;
@@ -63,7 +64,7 @@ use utoipa::openapi::{
 use utoipa_axum::router::OpenApiRouter;
 pub use waiting::refuse_while_waiting;
 
-use crate::json::Failure;
+use crate::{Client, json::Failure};
 
 /// Room for the layout or the hashes of a model with the most blocks. Routes that take a block set their own limit.
 const MAX_JSON_BYTES: usize = 8 << 20;
@@ -111,7 +112,7 @@ fn routes() -> Routes {
     parts.into_iter().fold(Routes::with_openapi(<Description as utoipa::OpenApi>::openapi()), Routes::merge)
 }
 
-/// Lets anybody in. Requests must carry a [`Client`](crate::Client) as an extension.
+/// Lets anybody in. Requests must carry a [`Client`] as an extension.
 pub(crate) fn router(gateway: Arc<Gateway>) -> Router {
     Router::from(routes().with_state::<()>(gateway.clone()))
         .route_layer(middleware::from_fn_with_state(gateway, rights::as_its_user))
@@ -121,6 +122,14 @@ pub(crate) fn router(gateway: Arc<Gateway>) -> Router {
         .layer(DefaultBodyLimit::max(MAX_JSON_BYTES))
         .layer(middleware::from_fn(guard::contain_failures))
         .layer(middleware::map_response(guard::errors_in_json))
+}
+
+/// A client of a worker in this process, which stops when the client and its clones are dropped.
+pub fn embedded(worker: freewheel_node::Handle) -> Client {
+    let (endpoint, threads) = (worker.config().api.clone(), worker.threads());
+    let gateway = Gateway::new(worker, None);
+    let routes = router(gateway.clone());
+    Client::in_process(endpoint, routes, threads, Box::new(move |client| Box::pin(do_chores(gateway.clone(), client))))
 }
 
 /// The description of the API, made from the routes themselves.

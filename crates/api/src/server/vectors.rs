@@ -18,8 +18,7 @@ use utoipa_axum::routes;
 use super::{Routes, Worker, admission::Answers, ranges};
 use crate::{
     Client, Error, Progress, Result,
-    client::MOST_VALUES,
-    json::{Job, JobState, Map, StoredVector, Verification, Which},
+    json::{Job, JobState, MOST_VALUES, Map, StoredVector, Verification, Which},
 };
 
 const MAP_SIDE: u32 = 320;

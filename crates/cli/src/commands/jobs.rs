@@ -61,19 +61,19 @@ pub struct Submit {
     #[command(flatten)]
     job: JobOptions,
     /// Start from this job's result. `last` is the model's newest certified job that is yours or a night
-    // Off by default: see `Submission::from_job` in crates/api/src/json/submission.rs.
+    // Off by default: see `Submission::from_job` in crates/wire/src/json/submission.rs.
     #[arg(long, value_name = "JOB", conflicts_with = "x0")]
     from_job: Option<FromJob>,
     /// Once certified, delete the older jobs of its kind on this model that also had this option, except the newest N results
-    // Off by default: see `Submission::keep_last` in crates/api/src/json/submission.rs.
+    // Off by default: see `Submission::keep_last` in crates/wire/src/json/submission.rs.
     #[arg(long, value_name = "N")]
     keep_last: Option<NonZeroU32>,
     /// Submitting again with the same key gives the same job
-    // Off by default: see `Submission::key` in crates/api/src/json/submission.rs.
+    // Off by default: see `Submission::key` in crates/wire/src/json/submission.rs.
     #[arg(long)]
     key: Option<String>,
     /// Store the vector of every reported snapshot, so that the reports can be checked too
-    // Off by default: see `Submission::audit` in crates/api/src/json/submission.rs.
+    // Off by default: see `Submission::audit` in crates/wire/src/json/submission.rs.
     #[arg(long)]
     audit: bool,
     /// Follow the job to its end

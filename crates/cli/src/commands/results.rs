@@ -21,7 +21,7 @@ struct Choice {
     #[arg(long, value_name = "N", conflicts_with = "uncertified")]
     snapshot: Option<u64>,
     /// If the job has no result, take its best stored snapshot
-    // Off by default: see `Which::uncertified` in crates/api/src/json/transfer.rs.
+    // Off by default: see `Which::uncertified` in crates/wire/src/json/transfer.rs.
     #[arg(long)]
     uncertified: bool,
 }

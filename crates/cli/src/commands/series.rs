@@ -59,7 +59,7 @@ pub struct Series {
     #[command(flatten)]
     form: Form,
     /// Start from this job's result, or from the `last` certified one [default: first solve the model as it is]
-    // Off by default: see `Submission::from_job` in crates/api/src/json/submission.rs.
+    // Off by default: see `Submission::from_job` in crates/wire/src/json/submission.rs.
     #[arg(long, value_name = "JOB")]
     from_job: Option<FromJob>,
     /// Write a row for each member, with its outcome and the values that are observed

@@ -70,15 +70,15 @@ pub struct Simulate {
     #[arg(long, value_name = "STORE", conflicts_with_all = ["from_job", "send"])]
     from_heads: Option<PathBuf>,
     /// Keep and report only these steps, counted from 0, and the last [default: all]
-    // Off by default: see `Plan::keep` in crates/api/src/json/simulation.rs.
+    // Off by default: see `Plan::keep` in crates/wire/src/json/simulation.rs.
     #[arg(long, value_name = "STEP,..", value_delimiter = ',')]
     keep: Option<Vec<u32>>,
     /// Keep and report only every Nth step, and the last
-    // Off by default: see `Plan::keep` in crates/api/src/json/simulation.rs.
+    // Off by default: see `Plan::keep` in crates/wire/src/json/simulation.rs.
     #[arg(long, value_name = "N", conflicts_with = "keep", value_parser = clap::value_parser!(u32).range(1..))]
     keep_every: Option<u32>,
     /// Keep and report only the last step
-    // Off by default: see `Plan::keep` in crates/api/src/json/simulation.rs.
+    // Off by default: see `Plan::keep` in crates/wire/src/json/simulation.rs.
     #[arg(long, conflicts_with_all = ["keep", "keep_every"])]
     keep_last: bool,
     /// Leave out the water budgets

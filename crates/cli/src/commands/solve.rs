@@ -42,7 +42,7 @@ pub struct Solve {
     #[arg(long, value_name = "X.NPY")]
     out: Option<PathBuf>,
     /// If it is not certified, write the best vector that was kept all the same
-    // Off by default: see `Which::uncertified` in crates/api/src/json/transfer.rs.
+    // Off by default: see `Which::uncertified` in crates/wire/src/json/transfer.rs.
     #[arg(long, requires = "out")]
     uncertified: bool,
     /// With --json, also print each report, and estimates from live values
@@ -139,7 +139,7 @@ fn check_grid(writing: &Writing, source: &Source) -> Result<()> {
 pub fn embedded(source: &Source, cut: Cut, threads: Option<usize>) -> Result<ManuallyDrop<Client>> {
     let blocks = cut.blocks.unwrap_or_else(|| default_blocks(source.unknowns(), cores()));
     let worker = freewheel_node::start_embedded(threads.unwrap_or(cores().min(blocks as usize)))?;
-    Ok(ManuallyDrop::new(Client::embedded(worker)))
+    Ok(ManuallyDrop::new(freewheel_api::embedded(worker)))
 }
 
 /// The four times add up to `wall_s`.

@@ -24,6 +24,7 @@ pub(crate) use crashes::{
 };
 use freewheel_model::Hash;
 use freewheel_protocol::Culprit;
+pub use freewheel_protocol::Defect;
 
 use crate::credentials::random;
 
@@ -35,11 +36,6 @@ pub enum Suspect {
     /// Its crashes are counted against nobody.
     Nobody,
 }
-
-/// Why some work has been given up.
-#[derive(Clone, Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct Defect(pub String);
 
 thread_local! {
     /// It has no destructor, so a signal's handler may read it.

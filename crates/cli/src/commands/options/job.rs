@@ -27,26 +27,26 @@ pub struct JobOptions {
     #[arg(long, value_parser = PossibleValuesParser::new(["two", "max"]).map(|name| if name == "max" { Norm::Max } else { Norm::Two }))]
     norm: Option<Norm>,
     /// Certify that no unknown is further than this from the exact solution
-    // Off by default: see `Submission::max_error` in crates/api/src/json/submission.rs.
+    // Off by default: see `Submission::max_error` in crates/wire/src/json/submission.rs.
     #[arg(long, value_name = "E", allow_hyphen_values = true)]
     max_error: Option<f64>,
     /// A starting guess (.npy or .mtx)
-    // Off by default: see `Submission::from_job` in crates/api/src/json/submission.rs.
+    // Off by default: see `Submission::from_job` in crates/wire/src/json/submission.rs.
     #[arg(long, value_name = "FILE")]
     pub x0: Option<PathBuf>,
     /// End as not certified after running this long
-    // Off by default: see `Submission::time_limit_s` in crates/api/src/json/submission.rs.
+    // Off by default: see `Submission::time_limit_s` in crates/wire/src/json/submission.rs.
     #[arg(long, value_name = "SECONDS", allow_hyphen_values = true)]
     time_limit: Option<f64>,
     /// The share of compute for status reports, checkpoints and noticing a stall [default: 0.0125]
     #[arg(long, value_name = "SHARE")]
     status_share: Option<f64>,
     /// Use this method and no other [default: the boldest that works]
-    // Off by default: see `Submission::method` in crates/api/src/json/submission.rs.
+    // Off by default: see `Submission::method` in crates/wire/src/json/submission.rs.
     #[arg(long, value_parser = PossibleValuesParser::new(Method::ALL.map(Method::name)).try_map(|name| name.parse::<Method>()))]
     method: Option<Method>,
     /// On a cluster, start before jobs of a lower priority, and leave them little of the processors [default: normal]
-    // Off by default: see `Submission::priority` in crates/api/src/json/submission.rs.
+    // Off by default: see `Submission::priority` in crates/wire/src/json/submission.rs.
     #[arg(long, value_parser = PossibleValuesParser::new(Priority::ALL.map(Priority::name)).try_map(|name| name.parse::<Priority>()))]
     priority: Option<Priority>,
 }

@@ -1,0 +1,53 @@
+//! A model with other conductivities, for a job that also edits its coefficients or uploads a vector. Those need stored rows.
+//! Up to format 6, every job with other conductivities had such a model.
+
+use freewheel_layered::Stresses;
+use freewheel_model::{Layout, Origin};
+use freewheel_protocol::Difference;
+use serde_json::json;
+
+use super::{
+    Client, Progress, ReadBy,
+    copies::Survey,
+    derived::{Label, origin_to_assemble},
+};
+use crate::{
+    Error, ErrorKind, Result,
+    json::{Job, Model, Submission, multipliers},
+};
+
+impl Client {
+    /// Returns once the job is acknowledged, on a model of its own. The submission has a key.
+    pub async fn submit_scaled(&self, original: &Model, mut submission: Submission) -> Result<Job> {
+        let layout = self.layout(original.id).await?;
+        original.check_time(&layout, None)?;
+        let mut multipliers = multipliers(&layout, &std::mem::take(&mut submission.conductivity))?;
+        let (mut origin, mut fields) = (origin_to_assemble(original, &layout)?.clone(), Vec::new());
+        for (path, hash) in multipliers.iter_mut().flat_map(|multiplier| &mut multiplier.field) {
+            let contents = self.contents_for(&submission, &layout, path).await?;
+            *hash = contents.variables.get("multiplier").copied();
+            fields.push(contents.hash());
+        }
+        // Another night takes the place of the store's own stresses, so those may have been written over.
+        if submission.stresses.is_some() {
+            let found = self.compare_copies(&layout, &origin.store, Survey::PLAIN).await?;
+            origin = Stresses::adopt(&origin, &found.as_known_to(&origin));
+        }
+        let origin = Origin { multipliers: [origin.multipliers.clone(), multipliers].concat(), ..origin };
+        let label = Label::derived(self, original, &submission, Difference::Conductivity, &json!([origin, fields]));
+        let layout = Layout { origin: Some(origin), ..(*layout).clone() };
+        let submit = async |model: Model| {
+            self.submit_stored(&Submission { model: model.id.to_string(), ..submission.clone() }).await
+        };
+        match self.model(&label.name).await {
+            Err(Error { kind: ErrorKind::NotFound, .. }) => {}
+            found => match submit(found?).await {
+                // Making it again restores any blocks that were lost.
+                Ok(job) if !job.missing_blocks.is_empty() => {}
+                Err(Error { kind: ErrorKind::Storage | ErrorKind::NotFound, .. }) => {}
+                outcome => return outcome,
+            },
+        }
+        submit(self.store_layered(&label, layout, ReadBy::Workers, &Progress::default()).await?).await
+    }
+}
