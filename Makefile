@@ -17,6 +17,12 @@ wheel: cc python
 deb: build
 	deploy/make-deb $(TARGET)/release dist
 
+# The manual, in target/site. tests/test_site.py builds it too.
+.PHONY: site
+site: build python
+	rm -rf $(TARGET)/site
+	FREEWHEEL_PROGRAMS=$(TARGET)/release $(PYTHON) docs/generate/build.py $(TARGET)/site
+
 # Solves a basin on a small three-site cluster, with a live display, and prints the certificate.
 demo: build tools python
 	$(PYTHON) bench/demo

@@ -14,6 +14,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.model }} has had no new certified result for 26 hours. See `freewheel jobs`."
+          runbook: "docs/runbook.md#a-job-does-not-finish"
 
       - alert: FreewheelCopiesMissing
         expr: max by (site) (freewheel_site_blobs_short_of_copies) > 0
@@ -21,6 +22,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Some data at {{ $labels.site }} is on too few machines. See `freewheel doctor`."
+          runbook: "docs/runbook.md#a-worker-is-down-or-slow"
 
       - alert: FreewheelCopiesNotLeavingTheirSite
         expr: min(freewheel_off_site_backlog_bytes) > 0
@@ -28,6 +30,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Results have waited 12 hours to be copied to another site. See `freewheel doctor`."
+          runbook: "docs/runbook.md#results-stay-at-one-site"
 
       - alert: FreewheelDataOutOfReach
         expr: max(freewheel_losses) > 0
@@ -35,6 +38,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "A model or a result has blocks with no copy in reach. See `freewheel doctor`."
+          runbook: "docs/runbook.md#blocks-are-missing"
 
       - alert: FreewheelSiteSilent
         # A site whose workers have all been forgotten is not missed.
@@ -43,6 +47,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The coordinator does not hear site {{ $labels.site }}."
+          runbook: "docs/runbook.md#a-site-is-gone"
 
       - alert: FreewheelClusterSilent
         # The other rules then have nothing to go by.
@@ -51,6 +56,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "No scraped worker reaches both a coordinator and etcd, or none answers."
+          runbook: "docs/runbook.md#the-cluster-does-not-answer"
 
       - alert: FreewheelEtcdFilling
         expr: max(freewheel_etcd_used_bytes / freewheel_etcd_quota_bytes) > 0.3
@@ -58,3 +64,4 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "etcd is {{ $value | humanizePercentage }} full, and work is refused near half. Delete old batches and jobs."
+          runbook: "docs/runbook.md#etcd-is-filling"

@@ -1,5 +1,6 @@
 """What refers to other files stays true as they change: the documents' links, and the bugs that bench/sabotage plants."""
 
+import json
 import re
 import runpy
 
@@ -41,3 +42,11 @@ def test_every_planted_bug_still_has_its_place():
     bugs = runpy.run_path(str(ROOT / "bench/sabotage"))["BUGS"]
     edits = [(bug.name, ROOT / "crates" / file, old) for bug in bugs for file, old, _ in bug.edits]
     assert edits and not [name for name, file, old in edits if old not in file.read_text()]
+
+
+def test_every_alert_and_kind_of_error_is_in_the_runbook():
+    rules, runbook = (ROOT / "deploy/alerts.yml").read_text(), ROOT / "docs/runbook.md"
+    kinds = json.loads((ROOT / "docs/openapi.json").read_text())["components"]["schemas"]["ErrorKind"]["enum"]
+    alerts, sections = re.findall(r"alert: (\w+)", rules), re.findall(r"docs/runbook.md#([\w-]+)", rules)
+    assert not [name for name in alerts + kinds if f"`{name}`" not in runbook.read_text()]
+    assert len(sections) == len(alerts) > 0 and set(sections) <= anchors(runbook)

@@ -111,7 +111,7 @@ def _saved(dataset: xr.Dataset, scratch: Path) -> str:
         if re.fullmatch(r"[A-Za-z]\w*", str(name), re.ASCII):
             variables[name] = _plain(name, variable, dataset)
         elif name not in dataset.coords:
-            raise BadInput(f"not supported: the variables {name}; drop them, or see docs/python.md for names")
+            raise BadInput(f"not supported: the variables {name}; drop them, or see docs/models.md for names")
     plain = xr.Dataset(
         {name: it for name, it in variables.items() if it.dims or name not in dataset.dims},
         attrs=_plain_attributes(dataset.attrs),

@@ -1,6 +1,6 @@
 """Solves a layered groundwater model that is an xarray dataset. Install with `pip install '.[xarray]'`.
 
-docs/python.md lists the variables. The equations are made by the solver's workers, from Zarr. `solve` brings back every
+docs/models.md lists the variables. The equations are made by the solver's workers, from Zarr. `solve` brings back every
 head, and `simulate` leaves them on a cluster, for a model that is too large for one machine.
 """
 

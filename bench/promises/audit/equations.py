@@ -255,7 +255,7 @@ def gallery(rng, name, side):
 
 
 class Aquifer(System):
-    """A layered model with a coast: docs/python.md and docs/groundwater.md. Its arrays lie along y, x and layer.
+    """A layered model with a coast: docs/models.md and docs/groundwater.md. Its arrays lie along y, x and layer.
 
     `physics` is "confined", "drains" (and rivers), "table" (those and a water table) or "newton" (weighted upstream).
     With `durations` it is transient, and with `tidal` its general heads vary in time too.

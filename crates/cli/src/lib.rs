@@ -5,12 +5,13 @@ mod commands;
 mod connection;
 mod display;
 mod exit;
+mod help;
 mod local_cluster;
 mod logs;
 
 use std::io::Write;
 
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 use commands::Command;
 use display::Output;
 use exit::{Exit, Failure};
@@ -19,14 +20,14 @@ use tracing::level_filters::LevelFilter;
 
 const AFTER_HELP: &str = "\
 Examples:
-  freewheel solve basin:side=200 --out heads.npy     On this machine, with no service
-  freewheel cluster up                               Or start a small cluster,
-  freewheel load basin:side=500 --name basin         store a model once,
-  freewheel submit basin --night 1 --wait            and solve it night after night
+  freewheel solve basin:side=200 --out heads.npy             A built-in model, on this machine
+  freewheel cluster up                                       Or start a small cluster,
+  freewheel load valley.zarr --name valley                   store your model once,
+  freewheel submit valley --stresses tonight.zarr --wait     and solve it night after night
 
 Exit status: 0 done or certified, 1 failed, 2 bad input, 3 not certified.";
 
-/// Solves huge sparse linear systems without waiting for the slowest machine, and proves when the answer is good.
+/// Solves groundwater models and other huge sparse systems, and proves that each answer is good.
 #[derive(Parser)]
 #[command(name = "freewheel", version, after_help = AFTER_HELP, max_term_width = 110)]
 struct Cli {
@@ -46,7 +47,8 @@ pub fn main() -> ! {
     freewheel_node::containment::abort_on_uncontained_panic();
     freewheel_node::tune_allocator();
     freewheel_layered::limit_memory(freewheel_node::memory_limit(None));
-    let Cli { command, json } = Cli::try_parse().unwrap_or_else(|said| {
+    let matches = help::grouped(Cli::command()).try_get_matches();
+    let Cli { command, json } = matches.and_then(|matches| Cli::from_arg_matches(&matches)).unwrap_or_else(|said| {
         // The parser ignores a failure to print the help or the version.
         if !said.use_stderr() {
             display::end_if_cut_short(said.print().and_then(|()| std::io::stdout().flush()));

@@ -1,5 +1,5 @@
 //! A layered groundwater model that xarray wrote to Zarr, as equations, which [`freewheel_model::groundwater`]
-//! assembles. docs/python.md lists the variables.
+//! assembles. docs/models.md lists the variables.
 //!
 //! Opening an [`Aquifer`] reads only its coordinates and its list of wells. Each block is then made from its own
 //! [`Window`] of the arrays, wherever it is to be stored.

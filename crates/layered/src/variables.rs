@@ -102,7 +102,7 @@ pub(crate) fn check_variables(store: &Store, is_of_a_night: bool) -> Result<()> 
     let unknown: Vec<_> = store.data().filter(|name| !is_known(name)).collect();
     if !unknown.is_empty() {
         let unknown = unknown.join(", ");
-        return Err(invalid!("not supported: the variables {unknown}; drop them, or see docs/python.md for names"));
+        return Err(invalid!("not supported: the variables {unknown}; drop them, or see docs/models.md for names"));
     }
     for (names, axes) in VARIABLES.iter().filter(|(names, _)| names.iter().any(|name| store.get(name).is_some())) {
         let mut needed = names.iter().filter(|name| !(is_of_a_night && is_boundary(name)) || store.get(name).is_some());

@@ -20,7 +20,7 @@ use crate::{
     logs,
 };
 
-/// Lend this machine's cores to a site for a while, as a scheduler's node does. It keeps nothing, and may go at any time
+/// Lend a scheduler's node to a site. It keeps nothing, and may go at any time
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:

@@ -39,12 +39,13 @@ Examples:
   freewheel simulate s3://models/valley.zarr --out s3://results/heads.zarr
   freewheel simulate /data/years.zarr --detach --keep-every 12
 
-docs/python.md lists the variables. --out writes 0.npy, 1.npy and so on, by y, then x, then layer.
+docs/models.md lists the variables. --out writes 0.npy, 1.npy and so on, by y, then x, then layer.
 If it ends in .zarr, the workers write one store there, which xarray opens once the last step is in it.
 A cluster takes the time steps by itself, so Ctrl-C stops only the following. See `freewheel simulations`.
 Run again, it follows again, or goes on where it stopped: --discard spares the last step.
 If times have been appended to the store, it solves only those.
 The exit status is 0 if every step is certified and 3 if not.")]
+#[command(mut_arg("x0", |it| it.hide(true)))]
 pub struct Simulate {
     /// The Zarr folder, or s3://BUCKET/PREFIX
     store: PathBuf,

@@ -102,6 +102,7 @@ impl Up {
         output.result(&json!({ "dir": folder, "api": address.api, "credentials": address.credentials }), || {
             display::done(format!("The cluster is up: {workers} at {sites}, in {}.", folder.display()))
                 + &display::hint("Try `freewheel load basin:side=300`, and then `freewheel submit basin --wait`.")
+                + &display::hint("`freewheel page` prints a link to its live page.")
         });
         Ok(Exit::Done)
     }

@@ -1,4 +1,4 @@
-//! Writes what was read as the variables of a layered model, which docs/python.md lists.
+//! Writes what was read as the variables of a layered model, which docs/models.md lists.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use clap::builder::{PossibleValuesParser, TypedValueParser};
+use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 use freewheel_api::json::Submission;
 use freewheel_certificate::Norm;
 use freewheel_iteration::Method;
@@ -43,7 +43,7 @@ pub struct JobOptions {
     status_share: Option<f64>,
     /// Use this method and no other [default: the boldest that works]
     // Off by default: see `Submission::method` in crates/wire/src/json/submission.rs.
-    #[arg(long, value_parser = PossibleValuesParser::new(Method::ALL.map(Method::name)).try_map(|name| name.parse::<Method>()))]
+    #[arg(long, value_parser = PossibleValuesParser::new(Method::ALL.map(listed)).try_map(|name| name.parse::<Method>()))]
     method: Option<Method>,
     /// On a cluster, start before jobs of a lower priority, and leave them little of the processors [default: normal]
     // Off by default: see `Submission::priority` in crates/wire/src/json/submission.rs.
@@ -76,4 +76,9 @@ impl JobOptions {
         submission.tolerance().map_err(Failure::bad_input)?;
         Ok(submission)
     }
+}
+
+/// `lockstep` is only for benchmarks, so the help leaves it out.
+fn listed(method: Method) -> PossibleValue {
+    PossibleValue::new(method.name()).hide(method == Method::Lockstep)
 }
