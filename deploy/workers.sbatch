@@ -5,6 +5,7 @@
 #
 # The cluster file must list each node under Slurm's name for it. Models and results are on the nodes' own disks, so ask
 # for the same nodes next time. etcd runs outside Slurm, since it must outlast any allocation.
+# The first time, run `freewheel init` once every site's workers have started.
 # For nodes that differ from one allocation to the next, use guests.sbatch.
 #
 #SBATCH --job-name=freewheel

@@ -41,6 +41,7 @@ class HostSite(contextlib.ExitStack):
         for name in names:
             options = "--cluster", self.file, "--machine", name, "--threads", 1, *self._worker_options
             self.workers[name] = self.spawn(name, "worker", *options)
+        self.run("init").json()
         wait_until(lambda: sum(it["alive"] for it in self.view()["workers"]) == len(MACHINES), "the workers")
 
     def spawn(self, name, *arguments):

@@ -31,8 +31,12 @@ class RestoredSite(contextlib.ExitStack):
     def open(self, machines, workers=None):
         self.prepare(machines)
         self.start("etcd", *(workers or machines))
+        self.init(*(worker[0] for worker in workers or machines))
         self.await_workers(len(workers or machines))
         self.run("load", "basin:side=20").json()
+
+    def init(self, *machines):
+        assert self.run("init", *machines).json()["founded"]
 
     def describe(self, machines):
         hosts = ", ".join(f'{name} = "127.78.0.{ord(name)}"' for name in machines)

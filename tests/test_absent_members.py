@@ -204,7 +204,7 @@ def test_one_that_cannot_write_to_its_folder_has_no_part_in_founding_etcd(tmp_pa
             sites.start(other, B)
             assert sites.processes[B].wait(30) != 0
         (tmp_path / "disk").mkdir(0o700)
-        sites.start(B, *"abcdef"), sites.await_workers(6)
+        sites.start(B, *"abcdef"), sites.init(), sites.await_workers(6)
 
 
 def test_a_cluster_whose_first_site_is_down_is_not_taken_for_silent(tmp_path):

@@ -54,6 +54,7 @@ def grown(tmp_path):
     try:
         for name in ("north", "north1", "north2"):
             cluster.start(name)
+        cluster.run("init").json()
         cluster.run("load", "basin:side=20").json()
         cluster.describe(*SITES)
         yield cluster
@@ -73,7 +74,8 @@ def test_members_that_are_added_while_the_first_is_down_are_given_no_cluster(gro
     grown.stop("north")
     for name in ("east", "south", "east1"):
         grown.start(name)
-    wait_until(lambda: "begins only once all of them answer" in grown.log("east1"), "the worker to wait", 30)
+    wait_until(lambda: "etcd holds no cluster" in grown.log("east1"), "the worker to wait", 30)
+    assert "begins only once all of them do" in grown.run("init", "east1", "--wait", 2).json(1)["error"]["message"]
     grown.start("north")
     assert grown.processes["east1"].wait(30) == 1 and "two different etcds" in grown.log("east1")
     assert [model["name"] for model in grown.run("models", "--near", "east").json()] == ["basin"]
@@ -83,6 +85,7 @@ def test_the_doctor_finds_a_second_cluster_among_the_files_machines(grown):
     grown.describe("east", file=(other := grown.folder / "other.toml"))
     for name in ("east", "east1", "east2"):
         grown.start(name, other)
+    freewheel("init", "--json", "--cluster", other).json()
     wait_until(lambda: "is ready" in grown.log("east1") and "is ready" in grown.log("east2"), "the second cluster")
     for site in ("north", "east"):
         assert "are of two different clusters" in str(grown.run("doctor", "--near", site).json(1))

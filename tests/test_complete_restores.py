@@ -2,9 +2,7 @@
 
 import json
 import os
-import re
 import shutil
-import ssl
 import subprocess
 from pathlib import Path
 
@@ -199,7 +197,7 @@ def test_a_worker_starts_although_it_cannot_enter_the_folder_of_lineages(site):
     (lineages := site.folder / "keys/lineages").mkdir(0), site.callback(lineages.chmod, 0o700)
     as_a_user = ["setpriv", "--bounding-set=-dac_override,-dac_read_search", "--inh-caps=-all"] * (os.geteuid() == 0)
     site.callback(stop, subprocess.Popen([*as_a_user, program("freewheel"), *site.words("a"), "--cluster", site.file]))
-    site.await_workers(1)
+    site.init(), site.await_workers(1)
 
 
 def test_a_backup_that_a_restore_has_left_out_is_neither_passed_over_nor_written_over(site, tmp_path):
@@ -293,7 +291,7 @@ def test_changes_reach_the_replicas_while_every_disk_is_full(site):
         worker = subprocess.Popen([*alone, folder, program("freewheel"), *site.words(name), "--cluster", site.file])
         site.callback(stop, worker)
         disks.append(Path(f"/proc/{worker.pid}/root{folder}"))
-    site.await_workers(2)
+    site.init(), site.await_workers(2)
     site.run("token", "add", "first", "--role", "reader").json()
     wait_until(lambda: all((disk / "0/catalog").exists() for disk in disks), "the replicas")
     for turn in range(20):
@@ -310,74 +308,6 @@ def test_every_worker_of_a_machine_is_waited_for(site):
     assert "the disks of 1 worker did not come" in site.refusal(["a0", "b0"])
     site.stop("a0")
     assert site.restore(["a", "b0"]).json()["complete"]
-
-
-def test_empty_workers_on_an_empty_etcd_begin_no_cluster_where_there_has_been_one(site):
-    site.open("abcd")
-    job = site.solve()
-    site.lose_etcd()
-    for name in "ab":
-        shutil.rmtree(site.folder / "data" / name)
-    site.start("a")
-    assert site.processes["a"].wait(60) == 1 and "has had a cluster" in site.log("a")
-    site.restore("abcd", "--accept-loss").json()
-    assert site.jobs() == [job]
-
-    site.lose_etcd()
-    for name in "abcd":
-        shutil.rmtree(site.folder / "data" / name)
-    (site.folder / "keys/founded").unlink()
-    site.start(*"ab")
-    assert site.jobs() == []
-
-
-def test_with_credentials_of_an_earlier_day_and_no_note_a_cluster_begins_only_with_every_machine(site):
-    def two_days_earlier(found):
-        return b"hour-%d" % (int(found[1]) - 48)
-
-    site.prepare("abc")
-    authority = site.folder / "keys/authority.pem"
-    aged = re.sub(rb"hour-(\d+)", two_days_earlier, ssl.PEM_cert_to_DER_cert(authority.read_text()))
-    authority.write_text(ssl.DER_cert_to_PEM_cert(aged))
-    site.start("etcd", *"ab")
-    wait_until(lambda: "waiting for c" in site.log("a") + site.log("b"), "them to wait", 60)
-    site.start("c"), site.await_workers(3)
-    site.run("load", "basin:side=20").json()
-    job = site.solve()
-
-    site.lose_etcd()
-    shutil.rmtree(site.folder / "data/a"), (site.folder / "keys/founded").unlink()
-    site.start("a")
-    wait_until(lambda: "waiting for b" in site.log("a"), "it to wait", 60)
-    site.restore("abc", "--accept-loss").json()
-    site.await_workers(3)
-    assert site.jobs() == [job]
-
-
-@pytest.mark.xfail(
-    strict=True, reason="J54: on the day that they were made, nothing tells it from a cluster's first worker"
-)
-def test_nor_does_one_whose_credentials_have_never_been_used(site):
-    site.open("abc")
-    site.lose_etcd()
-    shutil.rmtree(site.folder / "data/a"), (site.folder / "keys/founded").unlink()
-    site.start("a")
-    wait_until(lambda: site.processes["a"].poll() or "is ready at" in site.log("a"), "it to decide")
-    assert "is ready at" not in site.log("a")
-
-
-@pytest.mark.xfail(strict=True, reason="J54: nothing tells it from the first worker of a cluster that has no file")
-def test_nor_does_a_worker_begin_one_that_has_neither_the_note_nor_a_cluster_file(site):
-    site.open("abc")
-    site.lose_etcd()
-    (site.folder / "keys/founded").unlink()
-    place = {"data": site.folder / "new", "site": "hall", "credentials": site.folder / "keys"}
-    place |= {"etcd": f"127.0.0.1:{site.port}", "listen": "127.0.0.1:0", "api-listen": "127.0.0.1:0"}
-    with (site.folder / "new.log").open("w") as log:
-        command = [program("freewheel"), "worker", *(f"--{name}={value}" for name, value in place.items())]
-        site.callback(stop, worker := subprocess.Popen(command, stdout=log, stderr=log))
-    wait_until(lambda: worker.poll() or "is ready at" in site.log("new"), "it to decide")
-    assert "is ready at" not in site.log("new")
 
 
 def test_cancelling_no_restore_leaves_a_local_cluster_running(tmp_path):

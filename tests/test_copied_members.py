@@ -173,7 +173,7 @@ def test_two_of_five_that_were_moved_do_not_wait_for_each_other(tmp_path):
         with five.file.open("a") as file:
             file.writelines(f'[sites.{it}]\netcd = "127.0.0.{at}"\nmachines = {{}}\n' for at, it in enumerate("de", 4))
         five.run("authority").json()
-        five.start("etcd", *others, *"abcdef"), five.await_workers(6)
+        five.start("etcd", *others, *"abcdef"), five.init(), five.await_workers(6)
         five.stop(*others)
         for site in "de":
             move_to_another_disk(tmp_path / f"data/etcd-{site}")
@@ -201,4 +201,4 @@ def test_a_founder_that_dies_before_etcds_first_write_strands_no_other(tmp_path,
         wait_until((tmp_path / "data/etcd-a/member/wal").exists, "the other to start")
         three.start(B)
         wait_until(lambda: "no catalog" in three.run("backup", tmp_path / "backup").stdout, "the two to answer")
-        three.start(C, *"abcdef"), three.await_workers(6)
+        three.start(C, *"abcdef"), three.init(), three.await_workers(6)

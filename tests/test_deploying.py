@@ -143,6 +143,7 @@ def test_workers_under_slurm_outlive_a_task_and_their_results_outlive_the_alloca
     def allocate(shape, workers):
         command = ["sbatch", "--nodelist", "node[1-3]", shape, ROOT / "deploy/workers.sbatch", file]
         subprocess.run(command, env=environment, cwd=tmp_path, check=True)
+        run("init")
         wait_until(lambda: len(alive()) == workers, f"{workers} workers")
 
     run("authority")

@@ -34,6 +34,7 @@ def fleet(tmp_path_factory):
     try:
         for machine in MACHINES:
             step("start", me=machine)
+        step("init")
         yield step
     finally:
         for file in folder.rglob("*.pid"):

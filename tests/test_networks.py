@@ -78,6 +78,7 @@ def test_a_name_that_went_with_its_site_stops_nothing_but_a_founding(network):
         assert process.wait(60) == 1 and "south.example" in process.said()
     network.name(HOSTS)
     north, east, south = map(start, NAMES)
+    assert network.start("init", *(f"{name}1" for name in NAMES)).wait() == 0
     assert all(is_ready(worker) for _, worker in (north, east, south))
 
     stop(*south, *north)
@@ -113,7 +114,8 @@ def test_a_proxy_for_the_object_store_is_not_etcds(network):
     network.describe(sites(["north"]))
     proxy = {"HTTPS_PROXY": "http://10.9.0.3:3128", "no_proxy": "localhost"}
     network.start("etcd", **proxy)
-    assert is_ready(network.start("worker", **proxy))
+    worker = network.start("worker", **proxy)
+    assert network.start("init", **proxy).wait() == 0 and is_ready(worker)
 
 
 @pytest.mark.parametrize(

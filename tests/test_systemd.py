@@ -117,6 +117,7 @@ def set_up(computers, tmp_path):
     (tmp_path / "etcd").symlink_to(tool("etcd"))
     for computer in computers:
         install(computer, tmp_path)
+    computers[0].run("freewheel init --cluster /etc/freewheel/cluster.toml")
     return file
 
 

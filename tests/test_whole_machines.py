@@ -74,6 +74,7 @@ def nights(site):
         for slot in SLOTS:
             names.append(f"{machine}{slot}")
             site.start(names[-1], "worker", "--machine", machine, "--slot", slot, by=by)
+    site.run("init")
     wait_until(lambda: len(site.alive(by)) == len(names), "the workers to join")
     site.run("load", "basin:side=90", "--blocks", 27, by=by)
     answers = {}
@@ -158,6 +159,7 @@ def test_workers_share_the_cores_that_they_are_given_unless_they_are_told_a_numb
         wait_until(lambda: {it["machine"]: it["threads"] for it in site.alive()} == threads, f"threads of {threads}")
 
     site.start("one", "worker", "--machine", "one", cores=cores)
+    site.run("init", "one")
     wait_for({"one": 4})
     site.start("two", "worker", "--machine", "two", cores=cores)
     wait_for({"one": 2, "two": 2})

@@ -70,6 +70,7 @@ class Consortium:
         for machines, arguments in services:
             for machine in machines:
                 machine.start(self.command(machine.site, *arguments))
+        self.must("init")
         self.wait_for_workers()
 
     def wait_for_workers(self) -> None:

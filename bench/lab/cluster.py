@@ -36,10 +36,22 @@ class Cluster:
         self.etcd.start()
         for worker in self.workers:
             self.start_worker(worker)
+        self.found(seconds=60 + len(self.workers) // 5)
         self.wait_for_workers(seconds=60 + len(self.workers) // 5)
         if lab.is_thronged:
             time.sleep(SPEEDS_SETTLE_SECONDS)
             lab.ease_throng(computing_thread="compute", leads=self.leads())
+
+    def found(self, seconds):
+        if subprocess.run([program("freewheel"), "init", "--help"], capture_output=True).returncode:
+            return  # an earlier build, which a benchmark compares with, founds its cluster by itself
+        command = [program("freewheel"), "init", "--etcd", self.etcd.urls(0), "--credentials", self.credentials]
+        command += ["--wait", seconds, *(worker.name for worker in self.workers)]
+        with self.machine("client0").spawn(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) as init:
+            errors = init.communicate()[1]
+        if init.returncode:
+            self.check_for_crashes()
+            raise RuntimeError(f"no cluster was founded: {errors.decode()}")
 
     def start_worker(self, machine, *options):
         """Also for a machine that is added later, with `lab.add_machine`."""

@@ -93,7 +93,6 @@ fn port<const PORT: u16>() -> u16 {
 pub struct Whereabouts {
     pub site: String,
     pub machine: String,
-    pub all_machines: Vec<String>,
     pub rack: Option<String>,
     pub off_site_mbit: Option<f64>,
     pub data: PathBuf,
@@ -167,7 +166,6 @@ impl ClusterFile {
         Ok(Whereabouts {
             site: site.into(),
             machine: machine.into(),
-            all_machines: self.machines().map(|(_, name, _)| name.into()).collect(),
             rack: self.sites[site].rack_of(machine).cloned(),
             off_site_mbit: self.off_site_mbit,
             data: self.data.join(machine).join(slot.to_string()),
@@ -282,7 +280,6 @@ mod tests {
         let expected = Whereabouts {
             site: "west".into(),
             machine: "here".into(),
-            all_machines: vec!["far".into(), "here".into()],
             rack: Some("top".into()),
             off_site_mbit: Some(80.0),
             data: "/var/data/here/3".into(),

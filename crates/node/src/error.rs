@@ -37,17 +37,10 @@ pub enum Error {
     OtherSite { folder: PathBuf, home: String, site: String },
     #[error(
         "etcd no longer holds the records that this worker's data belongs to, so carrying on would delete that data; \
-         check the prefix and the etcd addresses, and that no member was added to them, or start etcd from its own folders. \
+         nothing was deleted. Check the prefix and the etcd addresses, and that no member was added to them, or start etcd from its own folders. \
          If those are lost, run `freewheel restore`. Empty the data folder only to give that data up and start afresh"
     )]
     StoreReplaced,
-    #[error(
-        "etcd and this worker's folder are empty, but that etcd has had a cluster, whose data other machines may still \
-         hold; mount any disk that is away, or run `freewheel restore`. Only to give that cluster up and begin a new one, \
-         remove {}",
-        .0.display()
-    )]
-    AllEmpty(PathBuf),
     #[error(
         "{0} and {1} are members of two different etcds, as when members are added to the cluster file of a running one; \
          stop those that were added and take them out of the file. Their sites can use the members that there were"

@@ -1,4 +1,4 @@
-//! The API of a worker that waits for an upgrade. It refuses at once, so that clients turn to another, and says why.
+//! The API of a worker that waits for `freewheel init` or an upgrade. It refuses at once, so that clients turn to another.
 
 use std::{convert::Infallible, time::Duration};
 
@@ -19,7 +19,7 @@ use crate::Error;
 const MOST_CALLERS: usize = 256;
 const CALL_LIMIT: Duration = Duration::from_secs(2);
 /// It cannot check named tokens, and machines' names are not for strangers.
-const FOR_ANYBODY: &str = "this worker waits until the rest of the cluster has been upgraded";
+const FOR_ANYBODY: &str = "this worker waits until its cluster has been founded or upgraded";
 
 /// Never returns. The listener is left alone while the worker is starting for any other reason.
 pub async fn refuse_while_waiting(listener: &TcpListener, credentials: &Credentials) -> Infallible {

@@ -244,13 +244,13 @@ fn explain(obstacle: Obstacle) -> Failure {
     match obstacle {
         Obstacle::OtherCluster => Failure::bad_input(
             "the backup, the models in etcd and the workers' folders are not all of one cluster, so nothing was restored. \
-             If workers with empty folders have begun a new cluster, stop those, empty their folders and etcd's, and run \
-             this before you start them",
+             If `freewheel init` has begun a new cluster, stop its workers, empty their folders and etcd's, and run \
+             this again",
         ),
         Obstacle::NoCopy => Failure::failed(
             "no worker with a replica of the catalog has started, so nothing was restored; start the workers and run \
              this again, or name a backup. To begin a new cluster instead, empty the folders of etcd and of the workers, \
-             and remove the file `founded` from their credentials",
+             and run `freewheel init`",
         ),
         Obstacle::NothingNewer => Failure::failed(
             "etcd has a catalog of an earlier format, and no worker with a later one has started, so nothing was \
@@ -282,7 +282,6 @@ fn explain(obstacle: Obstacle) -> Failure {
 }
 
 fn risk(survey: &Survey) -> String {
-    const MOST_NAMED: usize = 32;
     let lost = many(survey.lost_changes(), "change");
     let lacking = survey.lacks_changes().then(|| {
         if survey.has_forked() {
@@ -297,9 +296,7 @@ fn risk(survey: &Survey) -> String {
         }
     });
     let machines = survey.absent_machines();
-    let (named, more) = machines.split_at(machines.len().min(MOST_NAMED));
-    let more = if more.is_empty() { String::new() } else { format!(" and {} more", more.len()) };
-    let named = (!named.is_empty()).then(|| format!("no disk came from {}{more}", named.join(", ")));
+    let named = (!machines.is_empty()).then(|| format!("no disk came from {}", display::some_of(&machines)));
     let silent = survey.silent_sites().into_iter().map(|(site, (offered, enrolled))| {
         format!("only {offered} of the {enrolled} machines of site {site} came with their disks")
     });

@@ -13,6 +13,7 @@ mod gateway;
 mod gradient;
 mod guest;
 mod hearer;
+mod init;
 mod inspect;
 mod jobs;
 mod layered;
@@ -34,6 +35,7 @@ mod worker;
 
 use clap::CommandFactory;
 pub use etcd::find_etcd;
+pub use init::found;
 
 use crate::{
     connection::Connection,
@@ -79,6 +81,7 @@ pub enum Command {
     Etcd(etcd::Etcd),
     Gateway(gateway::Gateway),
     Worker(worker::Worker),
+    Init(init::Init),
     Guest(guest::Guest),
     Workers(cluster::Workers),
     Drain(cluster::Drain),
@@ -140,6 +143,7 @@ impl Command {
             Self::Etcd(command) => command.run(output).await,
             Self::Gateway(command) => command.run(output).await,
             Self::Worker(command) => command.run(output).await,
+            Self::Init(command) => command.run(output).await,
             Self::Guest(command) => command.run(output).await,
             Self::Workers(command) => command.run(output).await,
             Self::Drain(command) => command.run(output).await,

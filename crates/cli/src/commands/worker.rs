@@ -179,7 +179,6 @@ impl Worker {
         Ok(Whereabouts {
             site: site.clone(),
             machine: self.machine.clone().map_or_else(host_name, Ok)?.trim().into(),
-            all_machines: Vec::new(),
             rack: None,
             off_site_mbit: None,
             data: data.clone(),
@@ -200,7 +199,6 @@ impl Worker {
         let Whereabouts {
             site,
             machine,
-            all_machines,
             rack,
             off_site_mbit,
             data,
@@ -247,8 +245,7 @@ impl Worker {
             advertise,
             site,
             machine,
-            is_named_after_its_host: self.machine.is_none() && all_machines.is_empty(),
-            all_machines,
+            is_named_after_its_host: self.machine.is_none() && self.by_hand.data.is_some(),
             rack: self.rack.or(rack).unwrap_or_default(),
             api: format!("https://{api}"),
             folder: data,
@@ -290,7 +287,7 @@ impl Worker {
                 std::future::pending().await
             }
         };
-        let awaits_an_upgrade = async {
+        let awaits_an_operator = async {
             terminated.clone().await;
             _ = freewheel_node::etcd::why_waiting().wait_for(Option::is_some).await;
         };
@@ -299,7 +296,7 @@ impl Worker {
         let worker = tokio::select! {
             worker = starting.as_mut() => ManuallyDrop::new(worker?),
             never = freewheel_api::refuse_while_waiting(&listener, &options.credentials) => match never {},
-            () = awaits_an_upgrade => return Err(Error::NotDrained("it was waiting for an upgrade".into()).into()),
+            () = awaits_an_operator => return Err(Error::NotDrained("it was waiting for an upgrade, or for `freewheel init`".into()).into()),
             () = waits_in_vain => return Err(Error::NotDrained("it could not join, to learn whether it had another".into()).into()),
             () = out_of_time.clone() => return Err(too_late(None)),
         };

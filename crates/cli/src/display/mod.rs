@@ -105,6 +105,13 @@ pub fn joined(warnings: impl IntoIterator<Item = String>) -> Option<String> {
     warnings.into_iter().reduce(|all, next| format!("{all}. Also, {next}"))
 }
 
+/// A list of names that may be very long.
+pub fn some_of(names: &[impl std::borrow::Borrow<str>]) -> String {
+    const MOST_NAMED: usize = 32;
+    let (named, more) = names.split_at(names.len().min(MOST_NAMED));
+    if more.is_empty() { named.join(", ") } else { format!("{} and {} more", named.join(", "), more.len()) }
+}
+
 pub fn done(text: impl Display) -> String {
     format!("{} {text}\n", style("✓").green().bold())
 }

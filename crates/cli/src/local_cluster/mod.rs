@@ -21,7 +21,7 @@ use serde_json::json;
 use tokio::time::sleep;
 
 use crate::{
-    commands::find_etcd,
+    commands::{find_etcd, found},
     connection::{Address, home},
     display::{self, Output, Steps, many},
     exit::{Context, Exit, Failure, Result},
@@ -84,16 +84,18 @@ impl Up {
 
         let members = Vec::from_iter(plan.members.iter().map(|member| member.client));
         // Every folder is here to be seen, so no cluster can be left on another machine.
-        if has_no_data(&folder, &plan) {
-            std::fs::remove_file(etcd::Founded::path(&credentials)).ok();
-        }
+        let is_new = has_no_blobs(&folder, &plan);
 
         let steps = Steps::new("starting");
         let mut newcomers = Newcomers(Vec::new());
         start_etcd(&folder, &plan, &credentials, &mut newcomers).await?;
         start_workers(&folder, &plan, &address, &mut newcomers).await?;
         let room = async { Ok(etcd::make_room(&credentials, &members).await?) };
-        tokio::try_join!(wait_for_workers(&address, &plan, &newcomers.0, &steps), room)?;
+        let founding = async {
+            let machines = plan.workers.iter().map(|worker| worker.machine.clone()).collect();
+            if is_new { found(&credentials, &members, "freewheel", &machines, START_LIMIT).await } else { Ok(false) }
+        };
+        tokio::try_join!(wait_for_workers(&address, &plan, &newcomers.0, &steps), room, founding)?;
         newcomers.0.clear();
         drop(steps);
 
@@ -106,11 +108,6 @@ impl Up {
         });
         Ok(Exit::Done)
     }
-}
-
-fn has_no_data(folder: &Path, plan: &Plan) -> bool {
-    !plan.members.iter().any(|member| etcd::has_run_in(&Process::new(folder, &member.name).data()))
-        && has_no_blobs(folder, plan)
 }
 
 fn has_no_blobs(folder: &Path, plan: &Plan) -> bool {

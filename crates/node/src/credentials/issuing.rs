@@ -44,7 +44,7 @@ impl Credentials {
 
 /// The name and text of each file. The authority's certificate comes last, as the sign that the set is whole.
 fn issue(hosts: &[IpAddr]) -> Result<Vec<(String, String)>, rcgen::Error> {
-    let mut authority = CertificateParams::new([stamp(present_hour())])?;
+    let mut authority = CertificateParams::default();
     authority.distinguished_name.push(DnType::CommonName, format!("Freewheel cluster {:.8}", random()));
     authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     authority.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::DigitalSignature];
@@ -68,20 +68,6 @@ fn issue(hosts: &[IpAddr]) -> Result<Vec<(String, String)>, rcgen::Error> {
     }
     files.push(("authority.pem".into(), certificate.pem()));
     Ok(files)
-}
-
-/// Whether an authority was made within a day of now. A name in it says when, since it is valid whatever a clock says.
-pub(super) fn is_fresh(authority: &[u8]) -> bool {
-    let (text, now) = (String::from_utf8_lossy(authority), present_hour());
-    (now.saturating_sub(24)..=now + 24).any(|hour| text.contains(&stamp(hour)))
-}
-
-fn stamp(hour: u64) -> String {
-    format!("hour-{hour}.freewheel.internal")
-}
-
-fn present_hour() -> u64 {
-    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / 3600
 }
 
 /// The library's default, P-384, makes a handshake ten times as dear, and a job begins with one for each neighbour.

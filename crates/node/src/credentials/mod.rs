@@ -46,8 +46,6 @@ const ETCD_NAME: &str = "etcd.freewheel.internal";
 pub struct Credentials {
     folder: PathBuf,
     authority: Hash,
-    /// Whether they were under a day old when they were read.
-    pub(crate) are_fresh: bool,
     token: String,
     client: Arc<ClientConfig>,
     certificate: CertificateDer<'static>,
@@ -107,7 +105,6 @@ impl Credentials {
         Ok(Self {
             folder: std::path::absolute(folder)?,
             authority: Hash::of(&authority),
-            are_fresh: issuing::is_fresh(&authority),
             token,
             client: Arc::new(client),
             peer_server: server(verifier_of(roots)?)?,

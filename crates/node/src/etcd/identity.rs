@@ -16,7 +16,7 @@ pub const RESTORING: &str = "restoring";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Identity {
-    /// A random number that the cluster's first worker drew.
+    /// A random number that was drawn when the cluster was [founded](super::founding).
     pub cluster: Hash,
     pub format: u32,
     /// A random number that the latest restore drew.

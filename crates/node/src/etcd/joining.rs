@@ -6,26 +6,21 @@ use freewheel_model::Hash;
 use freewheel_protocol::{Catalog, Entry, keys};
 
 use super::{
-    Etcd, Founded,
+    Etcd,
     gateway::{Gateway, Repeat},
     identity::{self, Identity},
     leadership::Leadership,
-    messages::{Compare, Operation, Txn, TxnResponse},
+    messages::{Operation, Txn, TxnResponse},
     roll_call,
 };
-use crate::{
-    Credentials, Error, Result,
-    credentials::random,
-    format::{self, FORMAT},
-};
+use crate::{Credentials, Error, Result, format};
 
 pub const JOIN_GAP: Duration = Duration::from_millis(200);
 /// A layout may have megabytes, so an answer holds only this many records.
 const PAGE: u32 = 32;
 
 impl Etcd {
-    /// Waits until etcd answers. It must have the `expected` identity, or is given one if it has none, none is expected,
-    /// and it is not known to have [had one](Founded).
+    /// Waits until etcd answers. It must have an identity, and the `expected` one if there is any.
     pub async fn join(
         credentials: &Credentials,
         members: &[SocketAddr],
@@ -35,20 +30,11 @@ impl Etcd {
         let gateway = Arc::new(Gateway::new(credentials, members));
         let prefix = super::with_slash(prefix);
         let key = format!("{prefix}{}", identity::KEY);
-        let mut txn = Txn { success: vec![Operation::get(&key)], ..Txn::default() };
-        let founded = Founded::new(credentials, members, &prefix);
-        if expected.is_none() {
-            check_members(credentials, members, &gateway, &prefix).await?;
-            if !founded.is_noted() {
-                txn = founding(&key);
-            }
-        }
+        let txn = Txn { success: vec![Operation::get(&key)], ..Txn::default() };
         let (identity, revision) = match identity_after(&gateway, &prefix, &txn, expected).await {
-            Err(Error::StoreReplaced) if expected.is_none() => return Err(Error::AllEmpty(founded.path)),
             Err(Error::StoreReplaced) => return Err(why_replaced(credentials, members).await),
             found => found?,
         };
-        founded.note();
         let (credentials, members) = (credentials.clone(), members.to_vec());
         super::fitness::check_running_version(&gateway).await?;
         Ok(Self {
@@ -64,44 +50,9 @@ impl Etcd {
     }
 }
 
-/// A cluster is founded only with every member's word. One that is silent may hold the true cluster, to which the others
-/// have been added.
-///
-/// Each roll call takes new connections, and a large fleet's can keep the members too busy to answer any in time. So a
-/// worker stops once another has founded the cluster, and pauses longer the slower they are.
-pub(super) async fn check_members(
-    credentials: &Credentials,
-    members: &[SocketAddr],
-    gateway: &Gateway,
-    prefix: &str,
-) -> Result<()> {
-    let look = Txn { success: vec![Operation::get(&format!("{prefix}{}", identity::KEY))], ..Txn::default() };
-    for tries in 0_u64.. {
-        let is_founded = insist(gateway, &look).await.entries(prefix).next().is_some();
-        let began = std::time::Instant::now();
-        let absentees = roll_call::absentees(credentials, members).await?;
-        let Some(absent) = absentees.first().filter(|_| !is_founded) else { break };
-        if tries % 50 == 5 {
-            tracing::warn!("waiting for etcd's member {absent}: a new cluster begins only once all of them answer");
-        }
-        tokio::time::sleep(JOIN_GAP + began.elapsed() * u32::from(random().0[0]) / 64).await;
-    }
-    Ok(())
-}
-
 /// Some member has answered without this worker's identity.
 pub(super) async fn why_replaced(credentials: &Credentials, members: &[SocketAddr]) -> Error {
     roll_call::absentees(credentials, members).await.err().unwrap_or(Error::StoreReplaced)
-}
-
-/// Gives the store an identity if it has none, and reads it either way.
-fn founding(key: &str) -> Txn {
-    let put = Operation::put(key, Identity { cluster: random(), format: FORMAT, epoch: None }.to_string().into());
-    Txn {
-        compare: vec![Compare::written_at(key, 0)],
-        success: vec![put, Operation::get(key)],
-        failure: vec![Operation::get(key)],
-    }
 }
 
 /// The identity that a transaction reads, if this worker can serve it, and the store's revision.

@@ -1,12 +1,12 @@
 //! etcd as the cluster's store, through its JSON gateway.
 //!
 //! Only transactions are used: no leases and no watches, which are where etcd 3.4 has its known faults. Each one also
-//! checks the store's *identity*, a random number that the first worker wrote, so that an etcd which has been emptied is
+//! checks the store's *identity*, a random number that `freewheel init` wrote, so that an etcd which has been emptied is
 //! never taken for a cluster with nothing in it.
 
 mod copied;
 mod fitness;
-mod founded;
+mod founding;
 mod gateway;
 mod identity;
 mod joining;
@@ -23,6 +23,7 @@ mod strays;
 mod tests;
 mod translation;
 mod upgrading;
+mod waiting;
 
 use std::{
     net::SocketAddr,
@@ -35,8 +36,8 @@ use std::{
 
 pub use copied::{SpentAnchors, is_a_copy, is_set_aside};
 pub use fitness::{check_version, holds_a_cluster};
-pub use founded::Founded;
-pub(crate) use founded::await_every_machine;
+pub use founding::Founding;
+pub(crate) use founding::await_founding;
 use freewheel_model::Hash;
 use freewheel_protocol::{Outcome, Transaction, keys};
 use gateway::{Gateway, Repeat};
@@ -50,7 +51,8 @@ pub use restoring::{Contents, Records, RestoreOptions, read_backup};
 use space::Upkeep;
 pub(crate) use space::is_half_full;
 pub use space::make_room;
-pub use upgrading::{Upgrade, why_waiting};
+pub use upgrading::Upgrade;
+pub use waiting::why_waiting;
 
 use crate::{Credentials, Error, NodeOptions, Result, format};
 

@@ -69,6 +69,14 @@ impl Cluster {
         let members: Vec<_> = order.iter().map(|&at| self.members[at].client).collect();
         timeout(PATIENCE, Etcd::join(&self.credentials, &members, prefix, expected)).await.unwrap()
     }
+
+    /// Founds a cluster, unless there is one, and joins it.
+    async fn found(&self, order: &[usize], prefix: &str) -> Etcd {
+        let members = Vec::from_iter(self.members.iter().map(|member| member.client));
+        let records = Records::new(&self.credentials, &members, prefix);
+        records.found(&self.credentials, &members, &Default::default(), PATIENCE).await.unwrap();
+        self.join(order, prefix, None).await.unwrap()
+    }
 }
 
 impl Drop for Cluster {
@@ -100,8 +108,8 @@ async fn insist(etcd: &Etcd, transaction: Transaction) -> Result<Outcome> {
 #[tokio::test]
 async fn etcd_behaves_as_the_store_that_the_simulator_uses() {
     let cluster = Cluster::start(1);
-    insist(&cluster.join(&[0], "a/neighbour", None).await.unwrap(), put("k/1", "not ours")).await.unwrap();
-    let (etcd, mut twin) = (cluster.join(&[0], "ours", None).await.unwrap(), MemoryStore::default());
+    insist(&cluster.found(&[0], "a/neighbour").await, put("k/1", "not ours")).await.unwrap();
+    let (etcd, mut twin) = (cluster.found(&[0], "ours").await, MemoryStore::default());
     let base = insist(&etcd, get("k/")).await.unwrap().revision;
 
     let large = Bytes::from(vec![0xff; 2 << 20]);
@@ -134,7 +142,7 @@ async fn etcd_behaves_as_the_store_that_the_simulator_uses() {
 #[tokio::test]
 async fn a_read_of_many_pages_gives_every_entry_as_it_was_at_one_revision() {
     let cluster = Cluster::start(1);
-    let etcd = cluster.join(&[0], "", None).await.unwrap();
+    let etcd = cluster.found(&[0], "").await;
     let all_at = |version: usize| {
         let entry = |at: usize| (format!("k/{at:04}"), Some(vec![version as u8; 1 + at / 995 * (700 << 10)].into()));
         Transaction { writes: (0..1000).map(entry).collect(), ..Transaction::default() }
@@ -151,7 +159,7 @@ async fn a_read_of_many_pages_gives_every_entry_as_it_was_at_one_revision() {
 #[tokio::test]
 async fn etcd_serves_only_callers_with_a_certificate_from_the_authority() {
     let cluster = Cluster::start(1);
-    cluster.join(&[0], "", None).await.unwrap();
+    cluster.found(&[0], "").await;
     let (ours, mut roots) = (cluster.credentials.client(), RootCertStore::empty());
     roots.add(CertificateDer::from_pem_file(cluster.credentials.folder().join("authority.pem")).unwrap()).unwrap();
     let builder = ClientConfig::builder_with_provider(ours.crypto_provider().clone());
@@ -175,17 +183,16 @@ async fn etcd_serves_only_callers_with_a_certificate_from_the_authority() {
 #[tokio::test]
 async fn an_emptied_etcd_is_refused_by_running_and_by_restarted_workers() {
     let mut cluster = Cluster::start(1);
-    let etcd = cluster.join(&[0], "", None).await.unwrap();
-    assert_eq!(cluster.join(&[0], "", None).await.unwrap().identity(), etcd.identity());
+    let etcd = cluster.found(&[0], "").await;
+    assert_eq!(cluster.found(&[0], "").await.identity(), etcd.identity());
     cluster.wipe(0);
     cluster.run(0, Entrance::of_a_new_etcd());
 
     assert!(matches!(cluster.join(&[0], "", Some(etcd.identity())).await, Err(Error::StoreReplaced)));
     assert!(matches!(insist(&etcd, get("catalog/")).await, Err(Error::StoreReplaced)));
-    assert!(matches!(cluster.join(&[0], "", None).await, Err(Error::AllEmpty(_))));
-    fs::remove_file(super::Founded::path(&cluster.credentials)).unwrap();
-    // Nor does it help that a worker with an empty folder has begun a new cluster there.
-    let newcomer = cluster.join(&[0], "", None).await.unwrap();
+    assert!(matches!(cluster.join(&[0], "", None).await, Err(Error::StoreReplaced)));
+    // Nor does it help that a new cluster has been founded there.
+    let newcomer = cluster.found(&[0], "").await;
     assert!(matches!(insist(&etcd, put("seat", "mine")).await, Err(Error::StoreReplaced)));
     assert!(insist(&newcomer, get("seat")).await.unwrap().entries.is_empty());
 }
@@ -193,7 +200,7 @@ async fn an_emptied_etcd_is_refused_by_running_and_by_restarted_workers() {
 #[tokio::test]
 async fn a_member_that_lost_its_disk_is_replaced_and_counts_again() {
     let mut cluster = Cluster::start(3);
-    let etcd = cluster.join(&[0, 1, 2], "", None).await.unwrap();
+    let etcd = cluster.found(&[0, 1, 2], "").await;
     insist(&etcd, put("k/before", "")).await.unwrap();
     cluster.wipe(0);
     insist(&etcd, put("k/during", "")).await.unwrap();
@@ -210,7 +217,7 @@ async fn a_member_that_lost_its_disk_is_replaced_and_counts_again() {
 async fn leadership_follows_the_coordinator_and_loses_none_of_its_writes() {
     let cluster = Cluster::start(3);
     for order in [[0, 1, 2], [1, 2, 0]] {
-        let etcd = cluster.join(&order, "", None).await.unwrap();
+        let etcd = cluster.found(&order, "").await;
         let commit = put(keys::RESERVATION, "");
         insist(&etcd, commit.clone()).await.unwrap();
         let leads = async {

@@ -6,21 +6,18 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::LazyLock,
     time::Duration,
 };
 
 use freewheel_protocol::{Entry, Registration, Transaction, WorkerId, keys};
 use serde::{Deserialize, Serialize};
-use tokio::{
-    sync::watch,
-    time::{Instant, sleep},
-};
+use tokio::time::{Instant, sleep};
 
 use super::{
     Records,
     identity::{self, Identity},
     joining::check_records,
+    waiting::Waiting,
 };
 use crate::{
     Error, Result,
@@ -32,13 +29,6 @@ const NOTES: &str = "upgrade/";
 /// Between a waiting worker's looks at the format, and its counts of the whole roster.
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 const COUNT_INTERVAL: Duration = Duration::from_secs(60);
-
-static WHY_WAITING: LazyLock<watch::Sender<Option<String>>> = LazyLock::new(watch::Sender::default);
-
-/// Has the reason for as long as this process's worker waits for an upgrade.
-pub fn why_waiting() -> watch::Receiver<Option<String>> {
-    WHY_WAITING.subscribe()
-}
 
 #[derive(Serialize, Deserialize)]
 struct Note {
@@ -142,35 +132,31 @@ impl Records {
         machine: &str,
         succeeds: impl Fn(Vec<Registration>) -> Vec<WorkerId>,
     ) -> Result<()> {
-        let waited = async {
-            loop {
-                let upgrade = match self.take_place(id, machine, &succeeds).await {
-                    Ok(upgrade) if upgrade.is_done() => return Ok(()),
-                    Err(error @ Error::StoreUnreadable(_)) => return Err(error),
-                    // Joining again meets the same, and knows what to do about it.
-                    Err(_) => return Ok(()),
-                    Ok(upgrade) => upgrade,
-                };
-                tracing::warn!("{}", upgrade.reason_to_wait());
-                WHY_WAITING.send_replace(Some(upgrade.reason_to_wait()));
-                let (guard, next_count) = ((identity::KEY.into(), upgrade.identity.1), Instant::now() + COUNT_INTERVAL);
-                let look = Transaction {
-                    guard: Some(guard),
-                    reads: vec![identity::KEY.into()],
-                    may_lag: true,
-                    ..Default::default()
-                };
-                while Instant::now() < next_count {
-                    sleep(LOOK_INTERVAL).await;
-                    if upgrade.older.is_empty() || self.attempt(&look).await.is_ok_and(|outcome| !outcome.held) {
-                        return Ok(());
-                    }
+        let mut waiting = None;
+        loop {
+            let upgrade = match self.take_place(id, machine, &succeeds).await {
+                Ok(upgrade) if upgrade.is_done() => return Ok(()),
+                Err(error @ Error::StoreUnreadable(_)) => return Err(error),
+                // Joining again meets the same, and knows what to do about it.
+                Err(_) => return Ok(()),
+                Ok(upgrade) => upgrade,
+            };
+            drop(waiting.take());
+            waiting = Some(Waiting::because(upgrade.reason_to_wait()));
+            let (guard, next_count) = ((identity::KEY.into(), upgrade.identity.1), Instant::now() + COUNT_INTERVAL);
+            let look = Transaction {
+                guard: Some(guard),
+                reads: vec![identity::KEY.into()],
+                may_lag: true,
+                ..Default::default()
+            };
+            while Instant::now() < next_count {
+                sleep(LOOK_INTERVAL).await;
+                if upgrade.older.is_empty() || self.attempt(&look).await.is_ok_and(|outcome| !outcome.held) {
+                    return Ok(());
                 }
             }
-        };
-        let outcome = waited.await;
-        WHY_WAITING.send_replace(None);
-        outcome
+        }
     }
 
     /// Each worker counts after it has left its note, so the last to come sees all of them.

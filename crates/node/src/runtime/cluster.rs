@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
-use freewheel_protocol::{Config, FolderRecord, Input, WorkerId};
+use freewheel_protocol::{Config, FolderRecord, Input, Registration, WorkerId};
 use tokio::sync::oneshot;
 
 use super::{
@@ -22,8 +22,8 @@ use crate::{
     containment::{Recalled, recall_crashes},
     credentials::random,
     error::Context,
-    etcd::{Etcd, Records, await_every_machine},
-    storage::{Folder, Shelf, off_thread},
+    etcd::{Etcd, Records, await_founding},
+    storage::{Folder, Shelf, blobs_in, off_thread},
     transport::{self, Carriers, Transport},
 };
 
@@ -40,8 +40,6 @@ pub struct NodeOptions {
     pub machine: String,
     /// Nobody has named its machine, so it goes by its host's name.
     pub is_named_after_its_host: bool,
-    /// Those of the cluster file, if there is one.
-    pub all_machines: Vec<String>,
     /// Empty if it has no name.
     pub rack: String,
     pub api: String,
@@ -166,6 +164,11 @@ where
     launch(thread, config, services, inbox, Some(Instruments { speedometer, surveyor, cores }))
 }
 
+/// In its own folder, which may have lost its label, or in one that it is to take over.
+fn has_blobs(options: &NodeOptions) -> bool {
+    options.take_over.iter().chain([&options.folder]).any(|folder| blobs_in(folder).is_ok_and(|it| !it.is_empty()))
+}
+
 async fn open_services(options: NodeOptions, carriers: Carriers) -> Result<Opened> {
     let NodeOptions { listen, advertise, site, folder, credentials, etcd, prefix, .. } = options.clone();
     let folder = Folder::open_with_its_annex(&folder, &credentials, &site)?;
@@ -175,8 +178,11 @@ async fn open_services(options: NodeOptions, carriers: Carriers) -> Result<Opene
     let id = WorkerId::at(advertise.unwrap_or(socket.local_addr().trying_to("find the worker's own address")?));
 
     let etcd = loop {
-        if folder.store_identity().is_none() {
-            await_every_machine(&options).await?;
+        if folder.store_identity().is_none() && !has_blobs(&options) {
+            let NodeOptions { site, machine, api, .. } = options.clone();
+            let folder = FolderRecord::default();
+            await_founding(&options, &Registration { id, site, machine, api, folder, inode: None, joining: None })
+                .await?;
         }
         match Etcd::join(&credentials, &etcd, &prefix, folder.store_identity()).await {
             Err(Error::StoreRestored) => {

@@ -87,7 +87,6 @@ impl Guest {
         // A guest never leads, so most of a worker's settings mean nothing to it.
         let settings = NodeOptions {
             is_named_after_its_host: false,
-            all_machines: Vec::new(),
             listen,
             advertise: Some(id.0),
             site: site.clone(),

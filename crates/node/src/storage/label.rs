@@ -11,7 +11,7 @@ pub struct Label {
     pub format: u32,
     /// The hash of the certificate of the cluster's authority.
     pub authority: Hash,
-    /// The identity that the cluster's first worker wrote in etcd.
+    /// The identity that the cluster has in etcd.
     pub store: Hash,
     /// The hash of the three above. Without it a flipped bit would read as another cluster's label.
     seal: Hash,

@@ -70,7 +70,7 @@ impl<S: RestoredStore> Restore<'_, S> {
         let found = read(self.store, &[keys::RESTORE_PLAN, keys::MODELS, keys::OFFERS, keys::LINEAGE]).await;
         let (former, token) = (Plan::among(&found).map(|(plan, _)| plan), self.token);
         let cluster = self.cluster.or(former.and_then(|plan| plan.cluster));
-        // A worker with an empty folder founds a cluster in an empty store. That one has nothing to lose.
+        // A cluster that was founded by mistake has nothing to lose, until it has a model.
         let occupant = cluster.filter(|_| found.iter().any(|entry| entry.key.starts_with(keys::MODELS)));
         let wanted = self.backup.map(|backup| backup.cluster).or(occupant);
         if occupant.is_some() && occupant != wanted {
@@ -126,8 +126,8 @@ impl<S: RestoredStore> Restore<'_, S> {
         }
     }
 
-    /// Opens the store as it was. An empty one stays closed once a cluster's worker has come, since that would only stop,
-    /// and workers with empty folders could begin another cluster. So does one that is in doubt, which they would serve.
+    /// Opens the store as it was. An empty one stays closed once a cluster's worker has come, since that would only stop.
+    /// So does one that is in doubt, which they would serve.
     async fn withdraw(&self, plan: Plan, may_be_cleared: bool) -> Result<(), Obstacle> {
         let is_suspect = (plan.is_in_doubt || plan.is_outdated) && plan.cluster.is_some() && !plan.has_written;
         if let Some(reopening) = self.reopening.clone().filter(|_| is_suspect) {
