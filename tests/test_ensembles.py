@@ -179,7 +179,7 @@ def test_members_of_a_model_with_times_take_every_step(connected, tmp_path):
     "command, functions, otherwise",
     [
         ("submit", [Cluster.submit], "rhs from_job wait live"),
-        ("series", [], "here rhs fixed_point pagerank damping from_job detach x0 out"),
+        ("series", [], "here rhs fixed_point pagerank damping heading from_job detach x0 out"),
         (
             "simulate",
             [layered.simulate, layered.State.zone_budget],

@@ -48,7 +48,7 @@ def test_links_may_be_text_or_an_array_in_either_order(tmp_path):
 
 @pytest.mark.parametrize(
     ("text", "complaint"),
-    [("0 1\n1 x\n", "line 2"), ("0 1 0.5\n", "line 1"), ("# none\n", "no links"), ("0 4000000000\n", "numpy.unique")],
+    [("0 2\n1 x\n", "line 2"), ("0 1 0.5\n", "line 1"), ("# none\n", "no links"), ("0 4000000000\n", "numpy.unique")],
 )
 def test_a_bad_list_of_links_is_told_what_is_wrong(tmp_path, text, complaint):
     (tmp_path / "links.txt").write_text(text)

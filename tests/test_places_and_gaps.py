@@ -154,17 +154,8 @@ def test_nor_is_it_with_spaces_or_a_mark(tmp_path, options, links):
     assert "from,to" in refusal("solve", file, "--pagerank")
 
 
-SAME_BYTES = pytest.mark.xfail(strict=True, reason="N588: a ring has the same bytes")
-
-
 @pytest.mark.parametrize(
-    "options",
-    [
-        {"encoding": "utf-16", "quoting": 1},
-        pytest.param({"sep": " "}, marks=SAME_BYTES),
-        pytest.param({"encoding": "utf-8-sig"}, marks=SAME_BYTES),
-    ],
-    ids=str,
+    "options", [{"encoding": "utf-16", "quoting": 1}, {"sep": " "}, {"encoding": "utf-8-sig"}], ids=str
 )
 def test_nor_is_it_where_it_would_close_a_ring(tmp_path, options):
     pd.DataFrame([(1, 2), (2, 0)]).to_csv(file := tmp_path / "links.txt", index=False, **options)

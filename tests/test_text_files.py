@@ -58,7 +58,8 @@ def test_links_are_the_same_however_they_were_saved(tmp_path, form):
     shares = np.zeros((11, 11))
     shares[[1, 2, 0, 10], [0, 1, 2, 2]] = 1, 1, 0.5, 0.5
     right = np.linalg.solve(np.eye(11) - 0.85 * shares, np.ones(11))
-    x = freewheel.solve(freewheel.PageRank(saved(tmp_path / "links.csv", (ANY_TEXT | TABLES)[form](LINKS)))).x
+    file = saved(tmp_path / "links.csv", (ANY_TEXT | TABLES)[form](LINKS))
+    x = freewheel.solve(freewheel.PageRank(file, heading=False if form in ANY_TEXT else None)).x
     assert x / x.sum() == pytest.approx(right / right.sum(), rel=1e-6)
 
 

@@ -31,7 +31,8 @@ class Files:
     def problem(self, a: Matrix) -> tuple[str, dict[str, Any]]:
         """What the command is to read, and the flags that say what that stands for. Neither means anything alone."""
         if isinstance(a, PageRank):
-            return self._links(a.links), {"pagerank": True, "damping": a.damping}
+            heading = None if a.heading is None else str(a.heading)
+            return self._links(a.links), {"pagerank": True, "damping": a.damping, "heading": heading}
         if isinstance(a, FixedPoint):
             return self._matrix(a.M), {"fixed_point": True}
         return self._matrix(a), {}

@@ -31,3 +31,5 @@ class PageRank:
     links: ArrayLike | os.PathLike[str]
     """Pairs (from, to) of pages that count from 0; or the path of a list of them, or a name like `"web:pages=1000"`."""
     damping: float = 0.85
+    heading: bool | None = None
+    """Whether a text file begins with a heading. It must be given if the first line is `0 1` or `1 0`."""

@@ -24,13 +24,14 @@ pub struct Links {
 
 impl Links {
     /// Opens a NumPy array of integers with two columns, or text with a pair on each line, which may be gzipped.
-    pub fn open(path: impl AsRef<Path>, threads: usize) -> Result<Self> {
+    /// `has_heading` says whether the first line that is no comment names the columns. It is needed only if that line is ambiguous.
+    pub fn open(path: impl AsRef<Path>, has_heading: Option<bool>, threads: usize) -> Result<Self> {
         let path = path.as_ref();
-        Self::from_bytes(read_file(path)?, threads).map_err(|error| error.within(path.display()))
+        Self::from_bytes(read_file(path)?, has_heading, threads).map_err(|error| error.within(path.display()))
     }
 
-    pub fn from_bytes(bytes: Bytes, threads: usize) -> Result<Self> {
-        let (ends, by_columns) = formats::read_links(bytes, threads)?;
+    pub fn from_bytes(bytes: Bytes, has_heading: Option<bool>, threads: usize) -> Result<Self> {
+        let (ends, by_columns) = formats::read_links(bytes, has_heading, threads)?;
         Self::new(ends, by_columns, threads)
     }
 

@@ -21,12 +21,12 @@ const HEADINGS: [[&str; 2]; 5] =
     [["from", "to"], ["source", "target"], ["source", "destination"], ["src", "dst"], ["FromNodeId", "ToNodeId"]];
 
 /// The links' ends, and whether all the sources come before all the targets.
-pub(crate) fn read(bytes: Bytes, threads: usize) -> Result<(Numbers, bool)> {
-    let (is_marked, bytes) = (super::has_mark(&bytes), super::unpacked(bytes)?);
+pub(crate) fn read(bytes: Bytes, has_heading: Option<bool>, threads: usize) -> Result<(Numbers, bool)> {
+    let bytes = super::unpacked(bytes)?;
     if !bytes.starts_with(npy::MAGIC) {
-        let links = parse(&bytes, threads)?;
-        return check_first_line(&bytes, is_marked).map(|()| (links, false));
+        return Ok((parse(&bytes, has_heading, threads)?, false));
     }
+    ensure!(has_heading != Some(true), "a NumPy array has no heading; leave out --heading");
     let array = Npy::parse(bytes)?;
     ensure!(
         matches!(array.shape[..], [_, 2]),
@@ -45,13 +45,12 @@ pub(crate) fn write(links: impl ExactSizeIterator<Item = (u32, u32)>, file: impl
     file.flush()
 }
 
-fn parse(text: &[u8], threads: usize) -> Result<Numbers> {
+fn parse(text: &[u8], has_heading: Option<bool>, threads: usize) -> Result<Numbers> {
     ensure!(
         !super::market::has_banner(text) && !text.starts_with(super::npz::MAGIC),
         "this is a matrix and not a list of links; for weighted links, give the damped matrix M with --fixed-point"
     );
-    let heading = filled_lines(text).next().filter(|(_, line)| is_heading(line));
-    let pieces = pieces(text, heading.map_or(0, |(start, line)| start + line.len()));
+    let pieces = pieces(text, end_of_heading(text, has_heading)?);
     let counts = parallel::map(threads, pieces.clone(), |piece| filled_lines(&text[piece]).count());
     let mut ends = Scratch::<u32>::new(2 * counts.iter().sum::<usize>())?;
     let outputs = parallel::split(ends.as_chunks_mut().0, counts);
@@ -69,21 +68,16 @@ fn parse(text: &[u8], threads: usize) -> Result<Numbers> {
     Ok(ends.freeze().into())
 }
 
-/// pandas calls columns that have no names `0` and `1`. Only if asked does it write spaces or a spreadsheet's byte-order mark. With
-/// those the line is a link if the rest, in order, leave its very gap: they lead to page 0 but not on, and from page 1 but not to it.
-/// A spreadsheet puts no number in quotes.
-fn check_first_line(text: &[u8], is_marked: bool) -> Result<()> {
-    let first = filled_lines(text).next().filter(|&(start, line)| start == 0 && two_words(line) == Some([b"0", b"1"]));
-    let Some((_, first)) = first else { return Ok(()) };
-    let rest = || filled_lines(text).skip(1).filter_map(|(_, line)| pair(line));
-    let ends_at = |page| [0, 1].map(|end| rest().any(|link| link[end] == page));
-    let fills_a_gap = || rest().is_sorted() && [0, 1].map(ends_at) == [[false, true], [true, false]];
+/// Where the links begin. pandas names columns `0` and `1`, so only the user can say what a file that begins so means.
+fn end_of_heading(text: &[u8], has_heading: Option<bool>) -> Result<usize> {
+    let Some((start, line)) = filled_lines(text).next() else { return Ok(0) };
+    let is_first = text[..start].iter().all(is_separator);
     ensure!(
-        (is_marked || first.contains(&b' ')) && !first.contains(&b'"') && fills_a_gap(),
-        "line 1 may be a link from page 0 to page 1, or the heading that pandas gives columns with no names; if it is a \
-         link, put the line `from,to` above it, and if not, put that in its place"
+        has_heading.is_some() || !(is_first && matches!(two_words(line), Some([b"0", b"1"] | [b"1", b"0"]))),
+        "the first line may be a link between pages 0 and 1, or the heading that pandas gives columns with no names; say which \
+         with --heading no or --heading yes (in Python, PageRank's heading=False or True), or head the list with `from,to`"
     );
-    Ok(())
+    Ok(if has_heading.unwrap_or_else(|| is_heading(line)) { start + line.len() } else { 0 })
 }
 
 /// A spreadsheet leaves its separators on an empty row.

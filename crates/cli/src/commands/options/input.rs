@@ -5,6 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use clap::builder::BoolishValueParser;
 use freewheel_api::{Client, Cut, Layered, ReadBy, Source};
 use freewheel_model::{Columns, Gallery, Grid, Links, System, Vector, Web, is_present};
 use serde::de::DeserializeOwned;
@@ -53,6 +54,9 @@ pub struct Form {
     /// For PageRank, the chance of following a link [default: 0.85]
     #[arg(long, value_name = "ALPHA", allow_hyphen_values = true)]
     damping: Option<f64>,
+    /// Whether a list of links begins with a heading. Needed if its first line is `0 1` or `1 0`
+    #[arg(long, value_name = "yes|no", requires = "pagerank", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+    heading: Option<bool>,
 }
 
 impl Form {
@@ -93,9 +97,10 @@ impl InputOptions {
         &self,
         teleport: impl FnOnce() -> freewheel_model::Result<Option<Vector>> + Send + 'static,
     ) -> Result<Source> {
-        let (input, web, damping) = (self.input.clone(), web_named(&self.input)?, self.form.damping);
+        let (input, web) = (self.input.clone(), web_named(&self.input)?);
+        let Form { damping, heading, .. } = self.form;
         blocking(move || {
-            let links = web.map_or_else(|| Links::open(input, cores()), |web| web.links(cores()))?;
+            let links = web.map_or_else(|| Links::open(input, heading, cores()), |web| web.links(cores()))?;
             Ok(Source::System(System::pagerank(&links, damping.unwrap_or(USUAL_DAMPING), teleport()?, cores())?))
         })
         .await
