@@ -95,6 +95,39 @@ def test_more_rain_on_still_ground_is_not_said_to_do_nothing(x):
     assert dry["recharge"].sel(x=x).isnull().all()
 
 
+RIDGE = [0, 0, 0, 0, 20, 20, 0, 0, 0.0]
+
+
+def with_wells(model, rates):
+    return model.assign(well_x=("well", list(rates)), well_y=50.0, well_layer=1, well_rate=("well", [*rates.values()]))
+
+
+@pytest.mark.parametrize("upstream", [False, True])
+@pytest.mark.parametrize(
+    "terms",
+    [
+        lambda model: with_wells(model, {450.0: -0.1}),
+        lambda model: with_wells(model, {550.0: -100.0}),
+        lambda model: with_wells(model, {750.0: -0.1}),
+        lambda model: with_wells(model, {650.0: 1.0, 850.0: -1.0}),
+        lambda model: model.assign(drain_elevation=xr.where(model.x == 450, 20.0, np.nan), drain_conductance=10.0),
+    ],
+    ids=["a dry well", "a dry well over the pond", "a hollow that is pumped dry", "wells that balance", "a dry drain"],
+)
+def test_rain_on_a_dry_ridge_or_behind_it_has_no_derivative_whatever_terms_they_have(terms, upstream):
+    model = strip(9, convertible=1, initial_head=5.0, bottom=("x", RIDGE), upstream_weighting=upstream)
+    model = terms(model.assign(recharge=1e-3 * (model.x < 400)))
+    found = sensitivity.gradient(model, heads=head_at(350))["recharge"].squeeze()
+    assert (found[1:4] > 0).all() and found[4:].isnull().all(), found.values
+
+
+def test_a_table_for_pest_does_not_sum_a_missing_derivative_as_0():
+    model = strip(9, convertible=1, initial_head=5.0, bottom=("x", RIDGE))
+    model = with_wells(model.assign(recharge=2.0**-10 * ((model.x < 400) | (model.x == 650))), {850.0: -1e4 / 2**10})
+    table = sensitivity.for_pest(sensitivity.jacobian(model, heads=head_at(350)), model, {"recharge": model.x // 600})
+    assert table["recharge_0"].item() > 0 and np.isnan(table["recharge_1"].item())
+
+
 def test_rain_on_a_still_island_is_not_said_to_miss_its_idle_drain():
     model = strip(9, convertible=1, initial_head=5.0, bottom=0.0, drain_conductance=100.0)
     model = model.assign(active=model.x != 450, drain_elevation=xr.where(model.x == 650, 8.0, np.nan))

@@ -99,7 +99,10 @@ def for_pest(rows: xr.Dataset, model: xr.Dataset, zones: Mapping[str, xr.DataArr
             with xr.set_options(arithmetic_join="exact"):
                 scaled = (math.log(10) * rows[name] * model[name]).transpose(*rows[name].dims)
                 if name == "recharge":
-                    scaled = scaled.where(~_rainless(model), 0.0)
+                    # A factor on no rain does nothing. Any other derivative that is missing must outlast the sums below.
+                    active = _active_columns(model)
+                    scaled = scaled.where(~active | (model[name] != 0), 0.0)
+                    scaled = scaled.where(~active | scaled.notnull() | model[name].isnull(), np.inf)
             cells = scaled.isel(observation=0, drop=True)
             labels = None if labels is None else xr.align(labels, cells, join="exact")[0].broadcast_like(cells)
             given = None if labels is None else labels.transpose(*cells.dims).values.ravel()
@@ -111,13 +114,13 @@ def for_pest(rows: xr.Dataset, model: xr.Dataset, zones: Mapping[str, xr.DataArr
         else:
             table = table.groupby(given).sum()
         columns.append(table.rename({zone: f"{name}_{str(zone).removesuffix('.0')}" for zone in table.index}))
-    return pd.concat(columns).set_axis(rows["observation"].values.tolist(), axis="columns").T
+    whole = pd.concat(columns).replace(np.inf, np.nan)
+    return whole.set_axis(rows["observation"].values.tolist(), axis="columns").T
 
 
-def _rainless(model: xr.Dataset) -> xr.DataArray:
-    """The active columns with no recharge. A factor on that does nothing, even where a dry one has no derivative."""
+def _active_columns(model: xr.Dataset) -> xr.DataArray:
     active = (model.get("active", 1) > 0) & (model["top"] > model["bottom"]) & model["k"].notnull()
-    return active.any(set(active.dims) - {"y", "x"}) & (model["recharge"] == 0)
+    return active.any(set(active.dims) - {"y", "x"})
 
 
 @contextlib.contextmanager

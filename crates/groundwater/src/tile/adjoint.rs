@@ -5,7 +5,7 @@
 //! as the cell's head rises, and the *ground* is the same for its boundaries. Neither is ever negative.
 
 use super::{Role, Tile, Withdrawals};
-use crate::laws::{self, Extent, SEALED, Side};
+use crate::laws::{self, Extent, LEAST_WET, SEALED, Side};
 
 pub struct Adjoint<'a> {
     tile: &'a Tile,
@@ -13,7 +13,18 @@ pub struct Adjoint<'a> {
     pulls: Vec<Vec<[f64; 4]>>,
     beside: Vec<[u32; 4]>,
     ground: Vec<f64>,
-    is_idle: Vec<bool>,
+    stacks: Vec<Stack>,
+}
+
+/// What a cell shares with those that are joined to it by their tops and bottoms.
+#[derive(Clone, Copy, Default)]
+struct Stack {
+    /// No more water would leave if all its heads rose.
+    is_idle: bool,
+    /// Its head is at the bottom of its lowest cell.
+    is_empty: bool,
+    /// A well or a boundary answers to its head.
+    has_sink: bool,
 }
 
 impl<'a> Adjoint<'a> {
@@ -22,15 +33,21 @@ impl<'a> Adjoint<'a> {
         let (beside, mut ground) = (tile.columns.beside(), vec![0.0; tile.cells()]);
         tile.for_each_gain(withdrawals, |cell| Some(heads[cell]), |gain| ground[gain.cell] -= gain.derivative.min(0.0));
         let pulls = (0..tile.layers).map(|layer| pulls(tile, layer, &beside, &heads[tile.layer(layer)])).collect();
-        let mut adjoint = Self { tile, pulls, beside, ground, is_idle: vec![false; tile.cells()] };
-        adjoint.find_idle_cells();
+        let mut adjoint = Self { tile, pulls, beside, ground, stacks: vec![Stack::default(); tile.cells()] };
+        adjoint.classify_stacks(heads);
         adjoint
     }
 
     /// Whether the cell's equation is just `λ = 0`: its head is fixed, or no flow answers to it, as in a column that is dry to its foot.
     #[inline]
     pub fn is_held(&self, cell: usize) -> bool {
-        self.is_idle[cell] || !self.tile.role(cell).is_free()
+        self.stacks[cell].is_idle || !self.tile.role(cell).is_free()
+    }
+
+    /// Whether the cell's column has at most a trace of water, whatever wells and boundaries it has.
+    #[inline]
+    pub fn is_empty(&self, cell: usize) -> bool {
+        self.stacks[cell].is_empty
     }
 
     /// The row of a cell that has an equation here: north, west, above, itself, below, east and south.
@@ -48,10 +65,12 @@ impl<'a> Adjoint<'a> {
         [-north, -west, -above, diagonal, -below, -east, -south]
     }
 
-    /// The cells beside and beneath this one that would get more water if its head rose.
+    /// The cells beside and beneath this one that would get more water if its head rose. The trace that a failed well leaves runs nowhere.
     pub fn ways_out(&self, cell: usize) -> impl Iterator<Item = usize> {
         let (tile, count, [layer, column]) = (self.tile, self.beside.len(), self.tile.locate(cell));
-        let sides = self.beside[column].into_iter().zip(self.pulls(layer, column)).filter(|it| it.1 != 0.0);
+        let Stack { is_empty, has_sink, .. } = self.stacks[cell];
+        let pulls = if is_empty && has_sink { [0.0; 4] } else { self.pulls(layer, column) };
+        let sides = self.beside[column].into_iter().zip(pulls).filter(|it| it.1 != 0.0);
         let lower = (cell + count..tile.cells()).step_by(count).find(|&it| tile.role(it) != Role::Inactive);
         sides.map(move |(other, _)| layer * count + other as usize).chain(lower.filter(|_| tile.below[cell] != 0.0))
     }
@@ -70,20 +89,23 @@ impl<'a> Adjoint<'a> {
         [of(south, north), of(east, west), east[column], south[column]]
     }
 
-    /// Marks each stack of cells, joined by their tops and bottoms, from which no more water would leave if all its heads rose.
-    fn find_idle_cells(&mut self) {
-        let (tile, count, mut stack) = (self.tile, self.beside.len(), Vec::new());
+    fn classify_stacks(&mut self, heads: &[f64]) {
+        let (tile, count, mut cells) = (self.tile, self.beside.len(), Vec::new());
         for column in 0..count {
-            let mut has_outlet = false;
+            let (mut has_sink, mut has_pull) = (false, false);
             for (layer, cell) in (0..tile.layers).map(|layer| (layer, layer * count + column)) {
                 if !tile.role(cell).is_free() {
                     continue;
                 }
-                has_outlet = has_outlet || self.ground[cell] > 0.0 || self.pulls(layer, column) != [0.0; 4];
-                stack.push(cell);
+                has_sink = has_sink || self.ground[cell] > 0.0;
+                has_pull = has_pull || self.pulls(layer, column) != [0.0; 4];
+                cells.push(cell);
                 if tile.below[cell] == 0.0 {
-                    stack.drain(..).filter(|_| !has_outlet).for_each(|cell| self.is_idle[cell] = true);
-                    has_outlet = false;
+                    let Extent { bottom, thickness } = tile.extent(cell);
+                    let is_empty = (heads[cell] - bottom).abs() < LEAST_WET * thickness;
+                    let stack = Stack { is_idle: !has_sink && !has_pull, is_empty, has_sink };
+                    cells.drain(..).for_each(|cell| self.stacks[cell] = stack);
+                    (has_sink, has_pull) = (false, false);
                 }
             }
         }

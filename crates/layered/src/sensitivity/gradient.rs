@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use freewheel_model::{
-    Grid, Hash, Result, Slab, Tile,
+    Grid, Hash, Layout, Result, Slab, Tile,
     groundwater::{
         Exchange,
         tile::{Adjoint, Gain, Role},
@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 
 use super::{Forward, Weights};
 use crate::{
-    Aquifer,
+    Aquifer, Change,
     ground::Ground,
     results::{Piece, Variable},
     sources::{Draw, Items, Tap},
@@ -36,7 +36,7 @@ pub enum Parameter {
 }
 
 /// All that is needed, besides a job, to write its gradient.
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Gradient {
     /// The adjoint job, and its `vector_hash`.
     pub adjoint: (u64, Hash),
@@ -92,6 +92,15 @@ impl Parameter {
         Self::DrainConductance,
         Self::GeneralHeadConductance,
     ];
+
+    /// Those that a model has, once these changes are made.
+    pub fn of(layout: &Layout, changes: &[Change]) -> Vec<Self> {
+        let loaded = layout.origin.iter().flat_map(|origin| origin.variables.keys());
+        let names = loaded.chain(changes.iter().map(|change| &change.variable));
+        let is_had =
+            |it: &Self| matches!(it, Self::Recharge | Self::Pumping) || names.clone().any(|name| name == it.name());
+        Self::ALL.into_iter().filter(is_had).collect()
+    }
 
     pub fn name(self) -> &'static str {
         match self {
@@ -213,11 +222,14 @@ impl Fields<'_> {
         let negative = Vec::from_iter(negative.map(|it| it.cell as usize));
         let adjoint = self.forward.layout.nonlinear.is_some().then(|| Adjoint::new(tile, withdrawals, &self.heads));
         let ponds = adjoint.as_ref().map(|it| self.forward.ponds(it, &self.heads, ponds));
-        let is_dry = |cell| tile.role(cell).is_free() && adjoint.as_ref().is_some_and(|it| it.is_held(cell));
+        let is_dry = |cell, point: usize| {
+            let is_dry = |it: &Adjoint| it.is_held(cell) || it.is_empty(cell) && self.forward.rhs[point] == 0.0;
+            tile.role(cell).is_free() && adjoint.as_ref().is_some_and(is_dry)
+        };
         for (&point, &place) in tile.columns.first_points.iter().zip(&self.places) {
             if let Some(&cell) = cells.get(point as usize) {
                 let is_withdrawn = negative.binary_search(&cell).is_ok();
-                let is_shut_in = is_dry(cell) || ponds.as_ref().is_some_and(|it| it[point as usize]);
+                let is_shut_in = is_dry(cell, point as usize) || ponds.as_ref().is_some_and(|it| it[point as usize]);
                 let worth = if is_shut_in && !is_withdrawn { f64::NAN } else { self.worth(cell, is_withdrawn) };
                 values[point as usize] = aquifer.area(place) * worth;
             }

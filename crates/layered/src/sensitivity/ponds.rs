@@ -1,4 +1,4 @@
-//! Still water that has no way out. Any rain would fill it until it ran over, so there is no derivative by its recharge.
+//! Water that has no way out, whether it is still or its wells balance. Any rain would fill it until it ran over, so there is no derivative by its recharge.
 
 use std::collections::HashMap;
 
@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Forward;
 
-/// Joined cells of one block that have no source and no boundary. They are a pond unless they lead to one in another block.
+/// Joined cells of one block in which no well or boundary answers to the head. They are a pond unless they lead to one in another block.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Pool {
     first: u64,
@@ -69,10 +69,10 @@ impl Forward {
         tile.for_each_gain(
             withdrawals,
             |cell| Some(heads[cell]),
-            |gain| stirred.extend((gain.rate != 0.0 || gain.derivative != 0.0).then_some(points[gain.cell])),
+            |gain| stirred.extend((gain.derivative != 0.0).then_some(points[gain.cell])),
         );
         for (cell, &point) in points.iter().enumerate().filter(|it| *it.1 < own) {
-            stirred.extend((self.rhs[point] != 0.0 || !tile.role(cell).is_free()).then_some(point));
+            stirred.extend((!tile.role(cell).is_free()).then_some(point));
             for other in adjoint.ways_out(cell) {
                 if points[other] >= own {
                     exits.push((point, ids.at(points[other])));
