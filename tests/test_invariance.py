@@ -5,6 +5,7 @@ import zlib
 
 import numpy as np
 import pytest
+import xarray as xr
 
 import freewheel
 from freewheel import NotCertified, layered, series
@@ -137,6 +138,23 @@ def test_a_member_with_a_reduction_keeps_its_change_to_the_initial_heads(connect
         for it in ({}, {"reduction": 1e-3})
     )
     assert usual.max() > 1501.9 and abs(reduced - usual).max() < 1e-3
+
+
+@pytest.mark.parametrize("convertible", [False, True])
+@pytest.mark.parametrize("by_field", [False, True])
+def test_a_members_reduction_is_from_the_heads_as_it_has_changed_them(connected, tmp_path, by_field, convertible):
+    """Both the sea and the land are raised, so the heads are level again, and their residual is the rain."""
+    model = in_steps(plain(convertible=convertible), [1e-4], 30).rename(general_head="fixed_head")
+    model = Frame(1500.0).of(model.drop_vars("general_head_conductance").assign(initial_head=0 * model.x))
+    layered.simulate(write(model, tmp_path / f"{tmp_path.name}.zarr"), connected)
+    xr.Dataset({"initial_head": 2 + 0 * model.y * model.x}).to_zarr(rise := tmp_path / "rise.zarr")
+    layered.seal(rise)
+    changes = [{"variable": "initial_head", "add": str(rise) if by_field else 2}, {"variable": "fixed_head", "add": 2}]
+    before = {job.id for job in connected.jobs()}
+    series.scenarios(tmp_path.name, {"raised": {"changes": changes}}, cluster=connected, reduction=1e-3)
+    first = min((job for job in connected.jobs() if job.id not in before), key=lambda job: job.id).certificate
+    assert (first.reduction, first.rtol) == (1e-3, 0)
+    assert first.starting_residual == pytest.approx(np.sqrt(SIDE * (SIDE - 1)), rel=1e-6)
 
 
 @pytest.mark.parametrize("convertible", [False, True])

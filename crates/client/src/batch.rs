@@ -31,6 +31,7 @@ impl Client {
         // The worker would do it too, but many stores may take longer than one request is given.
         let mut plan = plan.clone();
         self.pin_stores(&plan.each.model, &plan.members, &mut plan.stores).await?;
+        plan.make_room();
         self.ask(Call::post("/v1/batches", &plan).query(self.follows().await?)).await
     }
 
@@ -121,7 +122,8 @@ impl Client {
     ) -> Result<(), E> {
         let keeping = BatchPlan { discards: false, ..plan.clone() };
         let gaps = &Gaps::new(self, &keeping);
-        let read = async |index, member| self.read_member(batch.id, index, member, &plan.keep_only, gaps).await;
+        let observe = plan.observed().unwrap_or_default();
+        let read = async |index, member| self.read_member(batch.id, index, member, observe, gaps).await;
         let collect = async |bookmark| {
             self.hear_members(&mut self.follower(batch.id, batch.attempt, bookmark), &keeping, gaps, read, hear).await
         };

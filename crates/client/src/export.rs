@@ -122,6 +122,12 @@ pub struct Postponed {
 }
 
 impl Destination {
+    /// Refuses a place that is taken, or that this process cannot write. For a result that is yet to be solved on this machine.
+    pub async fn check_here(&self, grid: Grid, slot: Option<TimeSlot>) -> Result<()> {
+        let export = self.export(grid, slot, None);
+        blocking(move || Ok(export.check_place()?)).await
+    }
+
     /// A slot with no times is for the result of one `reader`.
     fn export(&self, grid: Grid, slot: Option<TimeSlot>, reader: Option<&Reader>) -> Export {
         let lineage = slot.as_ref().filter(|slot| !slot.times.is_empty());
@@ -184,6 +190,15 @@ impl Client {
 }
 
 impl Reader {
+    /// Refuses a place that [`Self::export`] would find taken, or could not write. Changes nothing.
+    pub async fn check_export(&self, to: &Destination, slot: Option<TimeSlot>) -> Result<()> {
+        let export = to.export(self.grid_for(&to.content).await?, slot, Some(self));
+        for place in self.places(&export).await? {
+            self.order(place, &export, ExportPart::Check).await?;
+        }
+        Ok(())
+    }
+
     /// Writes this vector as a store of its own.
     pub async fn export(&self, to: &Destination, slot: Option<TimeSlot>, progress: &Progress) -> Result<()> {
         self.export_step(to, slot, &mut None, progress).await.map(drop)

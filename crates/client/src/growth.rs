@@ -111,14 +111,15 @@ impl Client {
         uploading: &Uploading,
     ) -> Result<Option<Pinned>> {
         let Some(past) = &submission.past else { return Ok(None) };
+        let changed = submission.changed.clone().unwrap_or_default();
         let sources = match past {
             Past::Store(path) => {
                 Sources::default().and_store(path, &self.contents_for(submission, &reservation.layout, path).await?)
             }
             Past::Job(_) => Sources::default(),
-            Past::InitialHeads => Sources::of_model(&reservation.layout),
+            Past::InitialHeads => Sources::of_model(&reservation.layout).and_fields(&changed),
         };
-        let recipe = Recipe::Past(uploading.model, past.clone());
+        let recipe = Recipe::Past(uploading.model, past.clone(), changed.changes.clone());
         let mut commission = Commission::new(reservation, &recipe, [uploading.x0]);
         let [heads] = commission.fulfil(&Progress::default()).await?;
         commission.hold_to(&sources).await.map(|()| Some(heads))

@@ -131,12 +131,7 @@ impl Client {
 impl Reader {
     /// All that a gradient of this result can be by. Any model may be given recharge and wells.
     pub fn parameters(&self) -> Vec<Parameter> {
-        let loaded = self.layout.origin.iter().flat_map(|origin| origin.variables.keys());
-        let names = loaded.chain(self.job.changes.iter().flat_map(|it| &it.changes).map(|change| &change.variable));
-        let is_had = |it: &Parameter| {
-            matches!(it, Parameter::Recharge | Parameter::Pumping) || names.clone().any(|name| name == it.name())
-        };
-        Parameter::ALL.into_iter().filter(is_had).collect()
+        Parameter::of(&self.layout, self.job.changes.as_ref().map_or(&[], |it| &it.changes))
     }
 
     /// What the job changed in its model's store, if the ground is to be read from that.

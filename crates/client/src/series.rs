@@ -2,7 +2,7 @@
 //!
 //! Either is one [batch](super::batch), which the coordinator sees to its end, on a cluster or in an embedded worker.
 
-use freewheel_model::{Capacity, Hash};
+use freewheel_model::Capacity;
 use freewheel_protocol::SeriesSpec;
 use serde::Deserialize;
 use serde_json::json;
@@ -38,6 +38,8 @@ pub enum Afterwards {
 pub struct SeriesRun {
     plan: BatchPlan,
     observe: Vec<Observation>,
+    /// The model's name.
+    model: String,
     /// The job that it was told to start from, or that was solved for it, which may have failed.
     pub origin: Option<Job>,
     /// If time steps start from the last job: the newest that could be meant, and the newest that may be a past.
@@ -68,14 +70,26 @@ impl SeriesRun {
 impl Series {
     fn plan(&self, fitted: &Fitted, each: Submission, from_last: bool, afterwards: Afterwards) -> BatchPlan {
         let Self { scenarios, steps, storage, keep_only_observed, .. } = self.clone();
-        let observe = &fitted.observations;
-        let keep_only = if keep_only_observed { observe.clone() } else { Vec::new() };
+        let (mut observe, mut keep_only) = (fitted.observations.clone(), Vec::new());
+        if keep_only_observed {
+            std::mem::swap(&mut observe, &mut keep_only);
+        }
         // A file that observes something else is another series, whose `--discard` must leave these results alone.
-        let label = (*observe != keep_only)
-            .then(|| format!("observing {:.32}", Hash::of(json!(observe).to_string().as_bytes())));
+        let label = (!observe.is_empty()).then(|| BatchPlan::label_of(&observe));
         let (members, discards) = ([scenarios, steps].concat(), afterwards == Afterwards::Discard);
         let steps = Some(fitted.steps).filter(|&steps| steps > 0);
-        BatchPlan { each, members, steps, keep_only, from_last, label, storage, discards, ..BatchPlan::default() }
+        BatchPlan {
+            each,
+            members,
+            steps,
+            keep_only,
+            observe,
+            from_last,
+            label,
+            storage,
+            discards,
+            ..BatchPlan::default()
+        }
     }
 
     /// A slip in the last member must not show only after hours of work.
@@ -94,8 +108,7 @@ impl Series {
 }
 
 impl Client {
-    /// Checks a series, and sees that it has a job to start from: `usual.from_job`, or the model's newest certified job if it
-    /// is `from_last`, or else one that solves the model as it is.
+    /// Checks a series, and solves nothing.
     pub async fn open_series(
         &self,
         usual: Submission,
@@ -110,7 +123,21 @@ impl Client {
         let mut plan = series.plan(&fitted, Submission { model: number.clone(), ..usual }, from_last, afterwards);
         series.check(&plan, &model, &layout)?;
         self.pin_stores(&number, &plan.members, &mut plan.stores).await?;
+        Ok(SeriesRun {
+            plan,
+            observe: fitted.observations,
+            model: model.name,
+            origin: None,
+            newest: None,
+            warning: None,
+        })
+    }
 
+    /// Sees that a series has a job to start from: its `from_job`, or the model's newest certified job if it is `from_last`,
+    /// or else one that solves the model as it is.
+    pub async fn find_start(&self, run: SeriesRun) -> Result<SeriesRun> {
+        let SeriesRun { mut plan, observe, model, .. } = run;
+        let (number, from_last) = (plan.each.model.clone(), plan.from_last);
         let last =
             async |is_wanted, among| if is_wanted { self.last_certified(&number, among).await } else { Ok(None) };
         // To a scenario its start is a guess, but to a time step it is the past, which no what-if may stand for.
@@ -128,16 +155,14 @@ impl Client {
         };
         plan.each.from_job = plan.each.from_job.or(origin.as_ref().map(|job| job.id));
         let warning = match newest {
-            None if from_last => {
-                Some(format!("{} has no certified job yet, so there is none to start from", model.name))
-            }
+            None if from_last => Some(format!("{model} has no certified job yet, so there is none to start from")),
             Some(_) if plan.has_steps() && single.is_none() => {
-                Some(format!("{} has no certified night yet, so there is none to start from", model.name))
+                Some(format!("{model} has no certified night yet, so there is none to start from"))
             }
             _ => None,
         };
         let newest = newest.filter(|_| plan.has_steps()).map(|newest| (newest, single));
-        Ok(SeriesRun { plan, observe: fitted.observations, origin, newest, warning })
+        Ok(SeriesRun { plan, observe, model, origin, newest, warning })
     }
 
     /// Tells `hear` of each member's end, in order. One that an earlier run has discarded is solved again, unless the caller

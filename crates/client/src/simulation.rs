@@ -330,7 +330,7 @@ impl Client {
             let layout = self.layout(first.id).await?;
             let layout = super::grown(layout, simulation.plan.survey.as_ref().map(|survey| &survey.origin));
             let read = move || {
-                let heads = SavedHeads::initial(super::assembly::origin(&layout)?)?;
+                let heads = SavedHeads::initial(&layout, &[])?;
                 Ok(Vector::from_values(heads.window(&layout.grid.expect("it has an origin").whole())?)?)
             };
             return self

@@ -1,9 +1,9 @@
 //! Reading back heads that were exported, or a model's initial ones, for a simulation to start from.
 
-use freewheel_model::{Origin, Result, Tile};
+use freewheel_model::{Layout, Origin, Result, Tile};
 
 use crate::{
-    Aquifer, Reading,
+    Aquifer, Change, Intake, Reading,
     axis::coordinate,
     invalid,
     store::{Store, Variable, wide},
@@ -42,10 +42,17 @@ impl SavedHeads {
         Ok(Self { layers: aquifer.layers.len(), store, variable: "head" })
     }
 
-    /// A transient model's own `initial_head`.
-    pub fn initial(model: &Origin) -> Result<Self> {
-        let aquifer = Aquifer::reopen_grid(model)?;
+    /// A transient model's own `initial_head`, as a job with these changes has it.
+    pub fn initial(layout: &Layout, changes: &[Change]) -> Result<Self> {
+        let changes = Vec::from_iter(changes.iter().filter(|it| Self::depend_on(it)).cloned());
+        let aquifer = Aquifer::reopen_grid(layout.origin.as_ref().ok_or_else(Intake::absent)?)?;
+        let aquifer = aquifer.changed(layout, &[], &changes, &Default::default())?;
         Ok(Self { layers: aquifer.layers.len(), store: aquifer.store, variable: INITIAL })
+    }
+
+    /// Whether a change moves the heads that a model starts from.
+    pub fn depend_on(change: &Change) -> bool {
+        [INITIAL, FIXED].contains(&change.variable.as_str())
     }
 
     /// By row, then column, then layer.
@@ -69,7 +76,10 @@ impl SavedHeads {
         Ok(places.flat_map(|(row, column)| (0..self.layers).map(move |layer| at([row, column, layer, 0]))).collect())
     }
 
-    pub fn reading(&self) -> Result<Reading> {
-        Reading::of(&self.store, |name| name == self.variable).map(Reading::of_a_part)
+    /// Of its own store, and of the fields that change it.
+    pub fn readings(&self) -> Result<Vec<Reading>> {
+        let own = Reading::of(&self.store, |name| name == self.variable);
+        let fields = self.store.fields().map(|(store, read)| Reading::of(store, |name| name == read));
+        [own].into_iter().chain(fields).map(|it| it.map(Reading::of_a_part)).collect()
     }
 }

@@ -48,6 +48,9 @@ async fn start_batch(
     plan.each.model = model.id.to_string();
     let (described, layout) = ((&*model).into(), gateway.layout(model.id).await?);
     plan.fit(client.fit_here(plan.keep_only.clone(), &described, &layout).await?, &described, &layout)?;
+    if !plan.observe.is_empty() {
+        client.fit_here(plan.observe.clone(), &described, &layout).await?;
+    }
     client.pin_stores(&plan.each.model, &plan.members, &mut plan.stores).await?;
     let from_job = plan.each.from_job;
     let catalog = gateway

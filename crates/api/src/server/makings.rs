@@ -100,8 +100,8 @@ async fn follow(gateway: Arc<Gateway>, client: Client, recipe: Recipe, batch: Ba
                 .vouch(batch.each(&forcer.edited.layout, |block| forcer.clone().rhs(block)).await?.hashes)
                 .await
         }
-        Recipe::Past(model, past) => {
-            let copier = super::pasts::Copier::open(&gateway, &client, model, past).await?;
+        Recipe::Past(model, past, changes) => {
+            let copier = super::pasts::Copier::open(&gateway, &client, model, past, changes).await?;
             let made = batch.each(&copier.layout, |block| copier.block(block)).await?;
             Ok(Made { readings: copier.readings().await?, ..made })
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::{Json, extract::State};
 use bytes::Bytes;
-use freewheel_layered::{Reading, SavedHeads};
+use freewheel_layered::{Change, Reading, SavedHeads};
 use freewheel_model::{BlockId, Layout, Origin, Outline, Slab, Span, Tile, Zone};
 use freewheel_protocol::ModelId;
 use utoipa_axum::routes;
@@ -46,7 +46,13 @@ enum Source {
 }
 
 impl Copier {
-    pub async fn open(gateway: &Arc<Gateway>, client: &Client, model: u64, past: Past) -> Result<Self> {
+    pub async fn open(
+        gateway: &Arc<Gateway>,
+        client: &Client,
+        model: u64,
+        past: Past,
+        changes: Vec<Change>,
+    ) -> Result<Self> {
         let record = gateway.numbered_model(ModelId(model)).await?;
         let (layout, rows) = tokio::try_join!(gateway.layout(record.id), gateway.pinned(record.rows, record.id))?;
         let origin =
@@ -57,7 +63,11 @@ impl Copier {
                 (path.clone(), Source::Store(blocking(move || Ok(SavedHeads::open(&path, &origin)?.into())).await?))
             }
             Past::InitialHeads => {
-                (origin.store.clone(), Source::Store(blocking(move || Ok(SavedHeads::initial(&origin)?.into())).await?))
+                let layout = layout.clone();
+                (
+                    origin.store,
+                    Source::Store(blocking(move || Ok(SavedHeads::initial(&layout, &changes)?.into())).await?),
+                )
             }
         };
         Ok(Self { gateway: gateway.clone(), layout, rows, source, name })
@@ -113,6 +123,6 @@ impl Copier {
     pub async fn readings(&self) -> Result<Vec<Reading>> {
         let Source::Store(store) = &self.source else { return Ok(Vec::new()) };
         let store = store.clone();
-        blocking(move || Ok(vec![store.reading()?])).await
+        blocking(move || Ok(store.readings()?)).await
     }
 }

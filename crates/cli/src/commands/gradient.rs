@@ -2,6 +2,7 @@
 
 use std::{
     mem::ManuallyDrop,
+    ops::Range,
     path::{Path, PathBuf},
     sync::Arc,
     time::Instant,
@@ -16,11 +17,12 @@ use freewheel_layered::{
     results::{Content, Format},
     sensitivity::{self, Objective, Parameter, Weights},
 };
+use freewheel_model::Layout;
 use serde::Serialize;
 use serde_json::{Value, json};
 
 use super::{
-    options::{JobOptions, ZarrOutput, open_layered, read_json},
+    options::{JobOptions, ZarrOutput, check_file, open_layered, read_json},
     solve::embedded,
 };
 use crate::{
@@ -117,8 +119,11 @@ impl Gradient {
         if store.is_none() && !matches!(format, Some(Format::NetCdf | Format::GeoTiff)) {
             return Err(Failure::bad_input("--out must end in .zarr, .nc or .tif"));
         }
+        for at in self.numbers(&objective).filter(|_| store.is_none()) {
+            check_file(&self.place_of(at))?;
+        }
         let steps = Steps::new("solving");
-        let (client, forward) = self.forward(&usual).await?;
+        let (client, forward) = self.forward(&usual, &objective).await?;
         drop(steps);
         if !forward.certified {
             let why = forward.message.as_ref().map_or(String::new(), |message| format!(": {message}"));
@@ -130,18 +135,19 @@ impl Gradient {
         let (reader, measures) =
             tokio::try_join!(client.reader(forward.id, Which::default()), client.measure(forward.id, &objective))?;
         let had = reader.parameters();
-        if let Some(absent) = self.by.iter().find(|it| !had.contains(it)) {
-            return Err(Failure::bad_input(format!("the model has no {}", absent.name())));
-        }
-        let parameters = Vec::from_iter(had.iter().copied().filter(|it| self.by.is_empty() || self.by.contains(it)));
+        let parameters = self.chosen_among(&had)?;
         let ponds = reader.shared_ponds(&parameters).await?;
         let values = Vec::from_iter(measures.iter().map(|it| it.value));
         // A store is solved again by each run, to other last digits, and perhaps in other blocks.
         let heads = match number_in(&self.source) {
             Some(job) => json!([job, reader.hash()]),
-            None => json!(client.layout(forward.model).await?.origin.as_ref().map(|origin| &origin.variables)),
+            None => data_of(reader.layout()),
         };
         let asked = json!([heads, objective, self.each]);
+        for at in self.numbers(&objective).filter(|_| !client.is_embedded()) {
+            let Some((store, slot)) = self.store_of(at, &asked, &parameters)? else { break };
+            reader.check_export(&store, Some(slot)).await?;
+        }
         let wanted = if self.each {
             let each = objective.names().zip(measures).zip(values.chunks(1));
             each.map(|((name, measure), values)| (name, measure.value, values, measure.weights)).collect()
@@ -168,8 +174,8 @@ impl Gradient {
                     had: had.clone(),
                     ponds: ponds.clone(),
                 }));
-                if let Some(store) = self.zarr.destination(Some(&out))? {
-                    let (store, slot) = (Destination { content, ..store }, TimeSlot::steady(json!([asked, at])));
+                if let Some((store, slot)) = self.store_of(at, &asked, &parameters)? {
+                    let store = Destination { content, ..store };
                     reader.export(&store, Some(slot), &Steps::new("writing").progress()).await?;
                 } else if let Some(format) = format {
                     let files = vec![(out.clone(), format)];
@@ -212,6 +218,27 @@ impl Gradient {
         Ok(Exit::Done)
     }
 
+    /// The parameters that are wanted.
+    fn chosen_among(&self, had: &[Parameter]) -> Result<Vec<Parameter>> {
+        if let Some(absent) = self.by.iter().find(|it| !had.contains(it)) {
+            return Err(Failure::bad_input(format!("the model has no {}", absent.name())));
+        }
+        Ok(had.iter().copied().filter(|it| self.by.is_empty() || self.by.contains(it)).collect())
+    }
+
+    /// Those of the gradients that are to be written.
+    fn numbers(&self, objective: &Objective) -> Range<usize> {
+        0..if self.each { objective.names().count() } else { 1 }
+    }
+
+    /// A gradient's store, if it goes to Zarr. The content has only what identifies the store, since no adjoint is needed yet.
+    fn store_of(&self, at: usize, asked: &Value, parameters: &[Parameter]) -> Result<Option<(Destination, TimeSlot)>> {
+        let content =
+            Content::Gradient(Arc::new(sensitivity::Gradient { parameters: parameters.into(), ..Default::default() }));
+        let store = self.zarr.destination(Some(&self.place_of(at)))?;
+        Ok(store.map(|store| (Destination { content, ..store }, TimeSlot::steady(json!([asked, at])))))
+    }
+
     /// Where the gradient with this number goes.
     fn place_of(&self, number: usize) -> PathBuf {
         let mut name = self.out.file_stem().unwrap_or_default().to_owned();
@@ -234,7 +261,7 @@ impl Gradient {
     }
 
     /// The job whose heads the gradient is taken at, and the cluster that has it.
-    async fn forward(&self, usual: &Submission) -> Result<(ManuallyDrop<Client>, Job)> {
+    async fn forward(&self, usual: &Submission, objective: &Objective) -> Result<(ManuallyDrop<Client>, Job)> {
         if let Some(job) = number_in(&self.source) {
             if self.blocks.is_some() {
                 return Err(Failure::bad_input("--blocks is for a store; a job's model is cut already"));
@@ -246,10 +273,22 @@ impl Gradient {
         let (source, cut) =
             (Source::Layered(open_layered(&self.source, None).await?), Cut { blocks: self.blocks, ..Cut::default() });
         let client = embedded(&source, cut, None)?;
-        client.load(&usual.model, source, cut, &Default::default()).await?.warning.into_iter().for_each(display::warn);
+        let model = client.load(&usual.model, source, cut, &Default::default()).await?;
+        model.warning.into_iter().for_each(display::warn);
+        let layout = client.layout(model.id).await?;
+        let parameters = self.chosen_among(&Parameter::of(&layout, &[]))?;
+        let asked = json!([data_of(&layout), objective, self.each]);
+        for at in self.numbers(objective) {
+            let Some((store, slot)) = self.store_of(at, &asked, &parameters)? else { break };
+            store.check_here(layout.grid.expect("a store's model is a grid"), Some(slot)).await?;
+        }
         let job = client.run(Submission { method: None, ..usual.clone() }, &Vectors::default(), false, |_| {}).await?;
         Ok((client, job))
     }
+}
+
+fn data_of(layout: &Layout) -> Value {
+    json!(layout.origin.as_ref().map(|origin| &origin.variables))
 }
 
 fn number_in(source: &Path) -> Option<u64> {

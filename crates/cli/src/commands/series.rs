@@ -101,6 +101,7 @@ impl Series {
         let run = client.open_series(usual, from_last, &series, self.keeping.afterwards(self.here)).await?;
         self.keeping.check_may_write(run.names().map(|name| (name, None)))?;
         self.keeping.check_spares_the_past(&client, run.names(), from_job).await?;
+        let run = client.find_start(run).await?;
         run.warning.iter().for_each(display::warn);
         if let Some(origin) = run.origin.as_ref().filter(|origin| !origin.certified) {
             let why = origin.message.as_ref().map(|why| format!(": {why}")).unwrap_or_default();

@@ -62,7 +62,7 @@ impl Solve {
         freewheel_node::try_huge_pages();
         let steps = Steps::new("reading");
         if let Some((source, columns)) = self.input.open_with_columns().await? {
-            check_grid(&writing, &source)?;
+            check_maps(&writing, &source).await?;
             let (client, cut) = (embedded(&source, self.input.cut(), self.threads)?, self.input.cut());
             let x0 = open_vector(self.job.x0, columns.rows, None).await?;
             client.load(MODEL, source, cut, &steps.begin("cutting")).await?;
@@ -71,7 +71,7 @@ impl Solve {
             return jobs.solve(self.out.as_deref(), output).await;
         }
         let source = self.input.open(None).await?;
-        check_grid(&writing, &source)?;
+        check_maps(&writing, &source).await?;
         let (unknowns, cut) = (source.unknowns(), self.input.cut());
         let rhs = self.input.rhs.filter(|_| matches!(source, Source::Gallery(_)));
         let grid = rhs.as_ref().or(self.job.x0.as_ref()).and_then(|_| source.stated_grid());
@@ -126,13 +126,12 @@ impl Solve {
 }
 
 /// Before any work is done.
-fn check_grid(writing: &Writing, source: &Source) -> Result<()> {
-    match source {
-        Source::System(_) if writing.is_layered() => Err(Failure::bad_input(
-            "cannot write a matrix's result as a map: this writes .npy, so give a name that ends in that",
-        )),
-        _ => Ok(()),
+async fn check_maps(writing: &Writing, source: &Source) -> Result<()> {
+    if !writing.is_layered() {
+        return Ok(());
     }
+    let no_map = "cannot write a matrix's result as a map: this writes .npy, so give a name that ends in that";
+    writing.check_here(source.stated_grid().ok_or_else(|| Failure::bad_input(no_map))?).await
 }
 
 /// A worker within this process. That ends with its command, which is quicker than stopping the worker.

@@ -32,6 +32,10 @@ pub struct BatchPlan {
     #[serde(default)]
     #[schema(value_type = Vec<Object>)]
     pub keep_only: Vec<Observation>,
+    /// Observations that `freewheel batches` reads of each result, where the results are kept whole.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<Object>)]
+    pub observe: Vec<Observation>,
     /// On a model with times, each member takes so many steps, and has a place for each. The cluster fills it in.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub steps: Option<u32>,

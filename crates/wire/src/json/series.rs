@@ -2,18 +2,20 @@
 
 use std::io;
 
+use freewheel_layered::SavedHeads;
 use freewheel_model::{Editor, Hash, Layout, TimeStep};
 use freewheel_protocol::{Conduct, JobId, Keep, Making, Member, SeriesNews, SeriesRecord, SeriesSpec};
 use serde::{Deserialize, Serialize};
 use serde_json::{Serializer, Value, json, ser::Formatter};
 use utoipa::{IntoParams, ToSchema};
 
-use super::{BatchMember, BatchPlan, Extract, Model, Plan, Scenario, SimulationState, Submission};
+use super::{BatchMember, BatchPlan, Extract, Model, Observation, Plan, Scenario, SimulationState, Submission};
 use crate::{Error, Result};
 
 /// Is in the name of every batch. It must rise whenever the same members
 /// come to mean other equations, or whoever runs a series again to have that correction is given the old answers.
 const EDITION: u32 = 4;
+const OBSERVING: &str = "observing ";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -149,13 +151,10 @@ impl SeriesPlan {
                 }
             }
         };
-        if !member.needs_initial_heads() {
-            member
-        } else if member.changes.iter().any(|change| change.variable == "initial_head") {
-            // No store has the heads that it starts from, so its other tolerances or the usual one must do.
-            Submission { reduction: None, ..member }
-        } else {
+        if member.needs_initial_heads() {
             Submission { past: Some(super::Past::InitialHeads), ..member }
+        } else {
+            member
         }
     }
 }
@@ -205,7 +204,40 @@ impl BatchPlan {
     }
 
     pub fn series_name(&self) -> String {
-        format!("batch {EDITION}-{:.32}", Hash::of(SeriesPlan::Batch(self.without_wishes()).text().as_bytes()))
+        let mut plan = self.without_wishes();
+        // The label stands for them, so that it is the same batch whether or not there was room to store them.
+        if plan.label == Some(Self::label_of(&plan.observe)) {
+            plan.observe.clear();
+        }
+        // Up to format 11 such members' first steps were not held to their reduction, so those answers are not reused.
+        let moves_a_start = || plan.members.iter().flat_map(|it| &it.changes).any(SavedHeads::depend_on);
+        let edition = EDITION + u32::from(plan.steps.is_some() && plan.each.reduction.is_some() && moves_a_start());
+        format!("batch {edition}-{:.32}", Hash::of(SeriesPlan::Batch(plan).text().as_bytes()))
+    }
+
+    /// The label of a series that observes these.
+    pub fn label_of(observe: &[Observation]) -> String {
+        format!("{OBSERVING}{:.32}", Hash::of(json!(observe).to_string().as_bytes()))
+    }
+
+    /// What is to be read of each member. `None` if the series observes something that its record lacks.
+    pub fn observed(&self) -> Option<&[Observation]> {
+        let observes = self.label.as_ref().is_some_and(|it| it.starts_with(OBSERVING));
+        [&self.keep_only, &self.observe]
+            .into_iter()
+            .find(|it| !it.is_empty())
+            .map(|it| &it[..])
+            .or((!observes).then_some(&[]))
+    }
+
+    /// Leaves out `observe` if the plan would be too large with it.
+    pub fn make_room(&mut self) {
+        const SLACK_BYTES: usize = 64 << 10;
+        if !self.observe.is_empty()
+            && SeriesPlan::Batch(self.clone()).text().len() + SLACK_BYTES > SeriesSpec::MOST_PLAN_BYTES
+        {
+            self.observe.clear();
+        }
     }
 
     /// Whether it has the time steps of that series, and more. `own` makes a name that of the user who asks.

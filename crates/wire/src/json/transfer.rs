@@ -205,7 +205,7 @@ pub enum Recipe {
     /// A stored layered model's right-hand side under other stresses, edited.
     Forced(Forced, Vec<Edit>),
     /// Heads from elsewhere, in a stored model's blocks.
-    Past(u64, super::Past),
+    Past(u64, super::Past, Vec<freewheel_layered::Change>),
     /// The rows and the right-hand side of a layered model, from the store that its layout names, with its islands' marks.
     Layered(Arc<Layout>, Vec<IslandMark>),
     /// The adjoint equations at a job's heads: their right-hand side for some weights, or with none their rows and zeros.

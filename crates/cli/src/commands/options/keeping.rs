@@ -146,12 +146,12 @@ impl Keeping {
         self.owners().has_runs_here()
     }
 
-    /// Refuses to write under these names if that would replace the only copy of a step of any other simulation than this.
+    /// Refuses these names if one cannot be written, or if that would replace the only copy of a step of any other simulation than this.
     pub fn check_may_write(&self, names: impl IntoIterator<Item = (String, Option<Claim>)>) -> Result<()> {
         for (name, claim) in names {
-            if let Some(path) = self.file(&name)
-                && let Some(old) = open_if_there(&path)?
-            {
+            let Some(path) = self.file(&name) else { break };
+            drop(Draft::begin(&path)?);
+            if let Some(old) = open_if_there(&path)? {
                 self.check_may_replace(&old, &path, claim.as_ref(), None)?;
             }
         }

@@ -14,6 +14,6 @@ pub use job::JobOptions;
 pub use keeping::Keeping;
 pub use names::{check_extension, check_folder_name};
 pub use origin::FromJob;
-pub use outputs::{Outputs, Writing, ends, numbers};
+pub use outputs::{Outputs, Writing, check_file, ends, numbers};
 pub use receipts::Claim;
 pub use zarr_output::ZarrOutput;

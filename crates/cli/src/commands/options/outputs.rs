@@ -1,9 +1,10 @@
 //! What is written of a layered model's result, and in which formats.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use freewheel_api::{Destination, FileOrder, FileWriter, Reader};
 use freewheel_layered::results::{Content, Format, Variable};
+use freewheel_model::{Draft, Grid};
 
 use super::ZarrOutput;
 use crate::{
@@ -41,6 +42,12 @@ pub struct Writing {
     pub files: Option<FileOrder>,
     /// What is left for NumPy's format.
     pub plain: Option<PathBuf>,
+}
+
+/// Refuses a file that could not be written, and changes nothing.
+pub fn check_file(path: &Path) -> Result<()> {
+    Draft::check_unprotected(path)?;
+    Ok(Draft::begin(path).map(drop)?)
 }
 
 pub fn numbers(text: &str, separator: char) -> Option<Vec<f64>> {
@@ -88,6 +95,13 @@ impl Outputs {
 impl Writing {
     pub fn is_layered(&self) -> bool {
         self.store.is_some() || self.files.is_some()
+    }
+
+    /// Refuses what could not be written here, so that no solve is lost to it.
+    pub async fn check_here(&self, grid: Grid) -> Result<()> {
+        self.files.iter().flat_map(|it| &it.files).try_for_each(|(path, _)| check_file(path))?;
+        let Some(store) = &self.store else { return Ok(()) };
+        Ok(store.check_here(grid, None).await?)
     }
 
     /// Writes one state, but not in NumPy's format. Its files may have been `begun` already.
