@@ -337,3 +337,19 @@ def test_keep_last_on_a_twin_leaves_the_results_of_the_model_before_it(tmp_path)
         assert newer[0]["model"] != old["model"]
         wait_until(lambda: listed().isdisjoint(job["id"] for job in newer[:2]), "the twin's older nights to go", 120)
         assert listed() == {old["id"], newer[2]["id"]}
+
+
+def test_a_night_waits_for_the_move_of_a_model_whose_name_once_meant_another(tmp_path, monkeypatch):
+    monkeypatch.setenv("FREEWHEEL_RELOCATE_AFTER", "25")
+    with Sites(tmp_path, "--sites=3", "--workers=6") as cluster:
+        valley = varied("linear")
+        load = "load", write(valley, tmp_path / "valley.zarr"), "--blocks", 6
+        cluster.run(*load).json()
+        for api in cluster.apis:
+            cluster.ask("GET", "/v1/models/valley", api=api)
+        assert cluster.run("delete", "--model", "valley").status == 0
+        model = cluster.run(*load).json()["id"]
+        cluster.stop(*cluster.at(2))
+        night = write_stresses(valley.assign(recharge=2 * valley.recharge), tmp_path / "night.zarr")
+        outcome = cluster.run("submit", "valley", "--stresses", night, "--wait")
+        assert outcome.json()["certified"] and outcome.json()["model"] != model

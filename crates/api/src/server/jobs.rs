@@ -19,8 +19,13 @@ use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use super::{
-    Gateway, Routes, Worker, admission::Share, anticipation::anticipate, gateway::ask, guard::still_contained,
-    rescues::unless_moving, watch,
+    Gateway, Routes, Worker,
+    admission::Share,
+    anticipation::anticipate,
+    gateway::ask,
+    guard::still_contained,
+    rescues::{Target, unless_moving},
+    watch,
 };
 use crate::{
     Client, Error, Result, blocking,
@@ -132,15 +137,16 @@ async fn submit(
     share: Option<Extension<Share>>,
     Json(submission): Json<Submission>,
 ) -> Result<Response> {
-    let (model, acknowledged) = (submission.model.clone(), Box::pin(acknowledge(gateway.clone(), client, submission)));
-    let acknowledged = unless_moving(gateway.clone(), model, acknowledged).inspect(|_| drop(share));
+    let target = Target::default();
+    let acknowledged = Box::pin(acknowledge(gateway.clone(), client, submission, target.clone()));
+    let acknowledged = unless_moving(gateway.clone(), target, acknowledged).inspect(|_| drop(share));
     Ok(match watch {
         Some(true) => watch::events(gateway, still_contained(acknowledged), live == Some(true)),
         _ => Json(acknowledged.await?).into_response(),
     })
 }
 
-async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Submission) -> Result<Job> {
+async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Submission, target: Target) -> Result<Job> {
     let key = checked_key(&client, submission.key.get_or_insert_with(fresh_key))?;
     submission.key = Some(key.clone());
     if client.caller().is_some_and(|caller| caller.is_a_client) {
@@ -160,16 +166,17 @@ async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Subm
         Ok(())
     };
     if !submission.conductivity.is_empty() && submission.changes.is_empty() && submission.needs_stored_rows() {
-        let (model, ()) = tokio::try_join!(gateway.model(&submission.model), is_not_late)?;
+        let (model, ()) = tokio::try_join!(target.note(gateway.model(&submission.model)), is_not_late)?;
         return client.submit_scaled(&Model::from(&*model), submission).await;
     }
     let awaits_forcing = submission.forcing()?.is_some() && submission.rhs.is_none();
     let has_edits = !submission.edits.is_empty() || submission.step.is_some() || submission.changes_variables();
     if awaits_forcing && submission.stresses.is_some() && !is_member && !submission.changes_variables() {
-        return tokio::try_join!(submit_night(&gateway, &client, submission), is_not_late).map(|(job, ())| job);
+        return tokio::try_join!(submit_night(&gateway, &client, submission, &target), is_not_late)
+            .map(|(job, ())| job);
     }
     if has_edits || awaits_forcing {
-        let (model, ()) = tokio::try_join!(gateway.model_to_submit_on(&submission.model), is_not_late)?;
+        let (model, ()) = tokio::try_join!(target.note(gateway.model_to_submit_on(&submission.model)), is_not_late)?;
         let (model, layout) = (Model::from(&*model), gateway.layout(model.id).await?);
         model.check_time(&layout, submission.time_step)?;
         if has_edits || !submission.is_stored_step_of(&layout) {
@@ -202,7 +209,7 @@ async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Subm
             _ => {}
         }
     }
-    let model = gateway.model(&submission.model).await?;
+    let model = target.note(gateway.model(&submission.model)).await?;
     gateway.check_start(&client, submission.from_job, &model, is_step).await?;
     let mut spec = spec(&gateway, submission, &model).await?;
     match (gateway.change(&client, Request::Submit(spec.clone())).await, &mut spec.guess) {
@@ -240,7 +247,7 @@ async fn check_only_asks(gateway: &Gateway, submission: &Submission) -> Result<(
 }
 
 /// It is begun on the model that the name has lately meant, while the name is read afresh.
-async fn submit_night(gateway: &Arc<Gateway>, client: &Client, submission: Submission) -> Result<Job> {
+async fn submit_night(gateway: &Arc<Gateway>, client: &Client, submission: Submission, target: &Target) -> Result<Job> {
     let on = async |model: Arc<ModelRecord>| {
         Model::from(&*model).check_time(&*gateway.layout(model.id).await?, submission.time_step)?;
         let spec = spec(gateway, Submission { stresses: None, ..submission.clone() }, &model).await.ok();
@@ -255,7 +262,7 @@ async fn submit_night(gateway: &Arc<Gateway>, client: &Client, submission: Submi
         });
         client.clone().with_head_start(head_start).submit_edited(&Model::from(&*model), submission.clone()).await
     };
-    let mut read = pin!(gateway.model_to_submit_on(&submission.model));
+    let mut read = pin!(target.note(gateway.model_to_submit_on(&submission.model)));
     let Some(recent) = gateway.recent_model(&submission.model).await else { return on(read.await?).await };
     let mut attempt = Box::pin(on(recent.clone()));
     let (outcome, model) = tokio::select! {

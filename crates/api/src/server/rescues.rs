@@ -1,12 +1,15 @@
 //! A worker's part in moving work away from a site: the coordinator's chores, and finding the blocks that are to be copied.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use freewheel_model::{BlockId, Layout};
 use freewheel_protocol::{
-    BlobName, ChoreFailure, ChoreOutcome, Dataset, DatasetId, Gravity, Guess, JobId, JobSpec, ModelId, Request, Rhs,
-    Role, User, keys,
+    BlobName, ChoreFailure, ChoreOutcome, Dataset, DatasetId, Gravity, Guess, JobId, JobSpec, ModelId, ModelRecord,
+    Request, Rhs, Role, User, keys,
 };
 use futures::future::try_join_all;
 use tokio::time::sleep;
@@ -19,30 +22,37 @@ use crate::{
     json::{Copied, Job, Pinned, Submission},
 };
 
+/// The model that a submission found under its name. The name may pass to a twin at any moment, so no other read of it
+/// tells which model the submission is waiting for.
+#[derive(Clone, Default)]
+pub(super) struct Target(Arc<OnceLock<ModelId>>);
+
+impl Target {
+    pub(super) async fn note(&self, read: impl Future<Output = Result<Arc<ModelRecord>>>) -> Result<Arc<ModelRecord>> {
+        read.await.inspect(|model| _ = self.0.set(model.id))
+    }
+}
+
 /// A submission may wait for a lost site in many places. This ends the wait with the news that the model will move, so
 /// that its client asks again, by the name.
 pub(super) async fn unless_moving<T>(
     gateway: Arc<Gateway>,
-    model: String,
+    target: Target,
     submission: impl Future<Output = Result<T>>,
 ) -> Result<T> {
     const BETWEEN_LOOKS: Duration = Duration::from_secs(2);
     let promise = async {
-        // A name must be read as early as the submission reads it, since it may pass to the twin at any moment.
-        let model = match model.parse() {
-            Ok(number) => ModelId(number),
-            Err(_) => gateway.recent_model(&model).await?.id,
-        };
         loop {
             sleep(BETWEEN_LOOKS).await;
+            let Some(&model) = target.0.get() else { continue };
             if let Some(promise) = gateway.request(Request::Reach(model)).await.err().filter(Error::promises_a_move) {
-                return Some(promise);
+                return promise;
             }
         }
     };
     tokio::select! {
         outcome = submission => outcome,
-        Some(promise) = promise => Err(promise),
+        promise = promise => Err(promise),
     }
 }
 
