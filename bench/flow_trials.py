@@ -85,7 +85,7 @@ def solved(
             names = {it: str(it).removeprefix("zone_") for it in step if str(it).startswith(("zone_", "border_"))}
             yield step, step[list(names)].rename(names)
         return
-    model.to_zarr(store)
+    model.to_zarr(store, write_empty_chunks=True)
     layered.seal(store)
     if "time" not in model.dims:
         cluster._run("load", store, blocks=2 + seed % 7)

@@ -171,7 +171,7 @@ def trial(seed: int, time_limit_s: float, most_runs: int = 12) -> Outcome:
     """With fewer runs, it makes the plainest and a sample of the others."""
     model, found, missed = draw(seed), {}, []
     with tempfile.TemporaryDirectory() as name, warnings.catch_warnings(action="ignore"):
-        model.to_zarr(Path(name) / "model.zarr", consolidated=False)
+        model.to_zarr(Path(name) / "model.zarr", write_empty_chunks=True)
         layered.seal(Path(name) / "model.zarr")
         plainest, *others = runs_for(seed, "time" in model.coords)
         for run in [plainest, *np.random.default_rng(seed).permutation(others)][:most_runs]:

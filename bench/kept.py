@@ -46,9 +46,9 @@ def command(kind: str, count: int, home: Path) -> list[object]:
     model, store = aquifer(), home / "aquifer.zarr"
     if kind == "steps":
         model = model.assign(initial_head=30.0, specific_storage=1e-4).assign_coords(time=np.arange(1.0, count + 1))
-        model.assign(general_head=30 + np.sin(model.time)).to_zarr(store, consolidated=False, write_empty_chunks=True)
+        model.assign(general_head=30 + np.sin(model.time)).to_zarr(store, write_empty_chunks=True)
         return ["simulate", store, "--no-budget"]
-    model.to_zarr(store, consolidated=False, write_empty_chunks=True)
+    model.to_zarr(store, write_empty_chunks=True)
     list(freewheel("load", store))
     (plan := home / "plan.json").write_text(json.dumps({"scenarios": list(map(MEMBERS[kind], range(count)))}))
     return ["series", "aquifer", plan]

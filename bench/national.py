@@ -60,7 +60,7 @@ def write_national(province: Path, path: Path, seed: int) -> None:
     chunks = {
         name: {"chunks": [sides.get(axis, 1) for axis in it.dims]} for name, it in model.items() if "y" in it.dims
     }
-    model.to_zarr(path, consolidated=False, encoding=chunks, write_empty_chunks=True)
+    model.to_zarr(path, encoding=chunks, write_empty_chunks=True)
 
 
 def solve(store: Path) -> tuple[float, float, float]:

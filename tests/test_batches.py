@@ -55,7 +55,7 @@ def test_other_conductivities_give_the_very_equations_of_a_store_that_has_them(c
     model, name = varied(physics), f"members-{physics}"
     (first,) = layered.simulate(write(model, tmp_path / "first.zarr"), connected, name=name)
     field = xr.DataArray(2.0 ** np.random.default_rng(1).integers(-1, 2, (60, 60)), {"y": model.y, "x": model.x})
-    field.to_dataset(name="multiplier").to_zarr(tmp_path / "field.zarr", consolidated=False)
+    field.to_dataset(name="multiplier").to_zarr(tmp_path / "field.zarr", write_empty_chunks=True)
     by_zone = xr.where((model.layer == model.layer[1]) & model.y.isin(model.y[10:40]), 0.25, 1)
     members = {
         "zone": {"conductivity": [{"layer": 1, "row": (10, 40), "factor": 0.25}]},

@@ -15,7 +15,7 @@ MOST_PUMPED = brentq(lambda rate: PEAK * (13 - rate / 5) ** 2 - rate, 0, 60)
 
 
 def solved(model, folder, *options):
-    model.to_zarr(store := folder / "model.zarr", mode="w", consolidated=False, write_empty_chunks=True)
+    model.to_zarr(store := folder / "model.zarr", mode="w", write_empty_chunks=True)
     return solve(store, *options)
 
 

@@ -33,7 +33,7 @@ def local(tmp_path_factory):
 
 def with_layers_from_a_file(store, length, suffix=None):
     """A store whose `layer` is so many plain bytes, which the workers tell to anybody. Returns the chunk, which it lacks."""
-    plain(16).isel(layer=0, drop=True).to_zarr(store, mode="a", consolidated=False)
+    plain(16).isel(layer=0, drop=True).to_zarr(store, mode="a", write_empty_chunks=True)
     keys = {"name": "zarrs.default_suffix", "configuration": {"separator": "/", "suffix": suffix}}
     description = {
         "zarr_format": 3,

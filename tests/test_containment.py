@@ -297,7 +297,7 @@ def test_a_block_whose_only_free_cell_is_an_island_in_a_sea_of_fixed_heads_is_so
     coast = {"top": 50.0, "bottom": ("layer", 30.0 - 20 * np.arange(layers)), "k": 10.0, "recharge": 1e-4}
     coast |= {"convertible": convertible, "fixed_head": (("y", "x", "layer"), heads)}
     places = {"y": 100.0 * np.arange(128), "x": 100.0 * np.arange(128), "layer": np.arange(layers)}
-    xr.Dataset(coast, places).to_zarr(tmp_path / "coast.zarr", consolidated=False)
+    xr.Dataset(coast, places).to_zarr(tmp_path / "coast.zarr", write_empty_chunks=True)
     job = freewheel("solve", tmp_path / "coast.zarr", "--blocks", 4, "--json").json()
     assert job["certified"] and job["method"] in ("grid-tiers", "nonlinear-tiers")
 
@@ -348,7 +348,7 @@ def claim(store, name, shape, chunk):
 
 def night(path, **options):
     model = plain(16)[["recharge", "well_x", "well_y", "well_layer", "well_rate"]]
-    model.to_zarr(path, consolidated=False, **options)
+    model.to_zarr(path, write_empty_chunks=True, **options)
     return path
 
 
@@ -506,7 +506,9 @@ def square(side):
 
 def constant_model(path, side):
     model = {"top": 30.0, "bottom": 0.0, "k": 5.0, "general_head": 20.0, "general_head_conductance": 1.0}
-    xr.Dataset(model, {"y": np.arange(side), "x": np.arange(side), "layer": [1, 2]}).to_zarr(path, consolidated=False)
+    xr.Dataset(model, {"y": np.arange(side), "x": np.arange(side), "layer": [1, 2]}).to_zarr(
+        path, write_empty_chunks=True
+    )
     return path
 
 

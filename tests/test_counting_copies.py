@@ -148,7 +148,7 @@ def test_a_job_with_its_own_matrix_proves_its_witness_again_when_it_moves(tmp_pa
         centres = 100.0 * (np.arange(60) + 0.5)
         model = xr.Dataset({"top": 50.0, "bottom": 0.0, "k": 5.0}, {"layer": [1], "y": centres, "x": centres})
         model = model.assign(general_head=30.0, general_head_conductance=1.0, recharge=1e-4 + 1e-12 * model.y * model.x)
-        model.to_zarr(tmp_path / "plain.zarr", consolidated=False)
+        model.to_zarr(tmp_path / "plain.zarr", write_empty_chunks=True)
         cluster.run("load", tmp_path / "plain.zarr", "--blocks", 8).json()
         (changes := tmp_path / "changes.json").write_text(json.dumps([{"variable": "k", "scale": 2}]))
 

@@ -100,7 +100,7 @@ def test_the_error_is_bounded_in_a_dry_ridge_too(tmp_path):
     model = xr.Dataset(coords={"layer": [1], "y": [0.0, 50.0], "x": 50.0 * np.arange(10)})
     model = model.assign(top=150.0, bottom=("x", [0.0] * 5 + [100] * 3 + [0] * 2), k=("x", [1e-4] * 5 + [1000] * 5))
     model = model.assign(fixed_head=("x", [80] + [np.nan] * 8 + [40]), convertible=True, upstream_weighting=True)
-    model.to_zarr(tmp_path / "ridge.zarr", consolidated=False)
+    model.to_zarr(tmp_path / "ridge.zarr", write_empty_chunks=True)
     heads = freewheel.solve(tmp_path / "ridge.zarr", max_error=1e-3).x[:10]
     assert heads == pytest.approx([80] * 5 + [100] * 3 + [40] * 2, abs=2e-3)
 

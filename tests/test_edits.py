@@ -24,7 +24,7 @@ def valley(rate=-200.0, rain=1.0, convertible=True):
 
 
 def write(model, path):
-    model.to_zarr(path, consolidated=False)
+    model.to_zarr(path, write_empty_chunks=True)
     return path
 
 

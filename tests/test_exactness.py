@@ -63,7 +63,7 @@ def test_the_commands_doors(tmp_path):
     system = support.save_system(tmp_path / "system", A, B)
     support.freewheel("solve", system, f"--rtol={RTOL}", "--out", tmp_path / "x.npy", "--json").json()
     assert meets_the_tolerance(np.load(tmp_path / "x.npy"))
-    PLAIN.to_zarr(tmp_path / "plain.zarr", consolidated=False)
+    PLAIN.to_zarr(tmp_path / "plain.zarr", write_empty_chunks=True)
     limit = (f"--{name}={value}" for name, value in SAME_LIMIT.items())
     state = support.freewheel(
         "simulate", tmp_path / "plain.zarr", "--here", *limit, "--out", tmp_path / "heads", "--json"
@@ -80,7 +80,7 @@ def test_a_clusters_doors_for_a_matrix(connected, blocks):
 
 
 def test_a_clusters_doors_for_a_layered_model(connected, tmp_path):
-    PLAIN.to_zarr(tmp_path / "plain.zarr", consolidated=False)
+    PLAIN.to_zarr(tmp_path / "plain.zarr", write_empty_chunks=True)
     (state,) = layered.simulate(tmp_path / "plain.zarr", connected, **SAME_LIMIT)
     y, x = (axis.ravel() for axis in np.meshgrid(PLAIN.y, PLAIN.x, indexing="ij"))
     assert meets_the_tolerance(state.window().values)

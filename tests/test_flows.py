@@ -25,7 +25,7 @@ pytestmark = pytest.mark.filterwarnings("ignore::Warning:zarr")
 
 
 def sealed(model, path):
-    model.to_zarr(path)
+    model.to_zarr(path, write_empty_chunks=True)
     layered.seal(path)
     return path
 
@@ -69,7 +69,7 @@ def test_loosely_solved_steps_in_several_blocks_sum_to_their_residuals_and_keep_
     states[1].to_files(tmp_path / "one.nc", variables=["river_flow"])
     for one in (opened(tmp_path / "one.zarr"), xr.load_dataset(tmp_path / "one.nc")):
         xr.testing.assert_equal(one, flows[["river_flow"]].isel(time=1))
-    model.assign_coords(time=model.time + np.timedelta64(1461, "D")).to_zarr(store, mode="w")
+    model.assign_coords(time=model.time + np.timedelta64(1461, "D")).to_zarr(store, mode="w", write_empty_chunks=True)
     states[1].to_files(tmp_path / "dated.nc")
     assert xr.load_dataset(tmp_path / "dated.nc").time == model.time[1]
     states[0].to_files(tmp_path / "undated.nc")
@@ -105,11 +105,11 @@ def test_a_simulation_that_grows_has_the_flows_of_all_its_steps(connected, tmp_p
         national(1, side=16)[0].assign_coords(start_time=np.datetime64("2019-12-31", "ns")),
         tmp_path / "out.zarr",
     )
-    model.isel(time=[0, 1]).to_zarr(store := tmp_path / "growing.zarr")
+    model.isel(time=[0, 1]).to_zarr(store := tmp_path / "growing.zarr", write_empty_chunks=True)
     layered.seal(store)
     layered.simulate(store, connected, out=out, flows=True)
     model.drop_vars([name for name, it in model.variables.items() if "time" not in it.dims]).isel(time=[2]).to_zarr(
-        store, append_dim="time"
+        store, append_dim="time", write_empty_chunks=True
     )
     layered.seal(store)
     states = layered.simulate(store, connected, out=out, flows=True)
@@ -184,7 +184,7 @@ def test_a_windows_budget_file_balances_with_what_crosses_its_edge(connected, tm
     gains = np.bincount(np.repeat(np.arange(grid.nodes), np.diff(grid.ia)), faces.ravel(), grid.nodes)
     assert abs(gains + sum(np.bincount(it["node"] - 1, it["q"], grid.nodes) for it in lists)).max() < 1e-4
 
-    (model[["bottom"]] - 1).to_zarr(tmp_path / "windowed.zarr", mode="a")
+    (model[["bottom"]] - 1).to_zarr(tmp_path / "windowed.zarr", mode="a", write_empty_chunks=True)
     layered.seal(tmp_path / "windowed.zarr")
     with pytest.raises(BadInput, match="need all of the bottom that was loaded"):
         state.to_files(files[2])
@@ -212,7 +212,7 @@ def test_zones_give_the_same_budgets_however_they_are_saved_and_wrong_ones_are_r
     expected = state.zone_budget(zones)
     assert abs((expected.inflow - expected.outflow).sum("boundary")).max() < 1e-3 and len(expected.zone) > 3
     np.save(tmp_path / "zones.npy", np.asfortranarray(zones.values.astype(">i2")))
-    zones.where(zones > 0).T.to_dataset(name="province").to_zarr(tmp_path / "zones.zarr")
+    zones.where(zones > 0).T.to_dataset(name="province").to_zarr(tmp_path / "zones.zarr", write_empty_chunks=True)
     for form in (zones.values.tolist(), np.ma.masked_equal(zones.values, 0), *tmp_path.glob("zones.*")):
         xr.testing.assert_identical(state.zone_budget(form), expected)
     for wrong, message in [

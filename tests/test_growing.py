@@ -16,7 +16,7 @@ DAYS = [0.01, 0.02, 0.04, 0.05, 0.07, 0.08]
 
 def append(model, store, since):
     later = model.isel(time=slice(since, None))
-    later[[it for it in later if "time" in later[it].dims]].to_zarr(store, append_dim="time", consolidated=False)
+    later[[it for it in later if "time" in later[it].dims]].to_zarr(store, append_dim="time", write_empty_chunks=True)
 
 
 @pytest.mark.parametrize("how", ["appended", "written anew", "sealed", "sent"])

@@ -75,7 +75,7 @@ def test_a_variable_that_xarray_has_added_is_refused_before_anything_changes(
 ):
     out = tmp_path / "heads.zarr"
     simulate(WHOLE, 3, *keep).json()
-    (25 - xr.open_zarr(out, chunks=None)["head"]).rename("drawdown").to_zarr(out, mode="a")
+    (25 - xr.open_zarr(out, chunks=None)["head"]).rename("drawdown").to_zarr(out, mode="a", write_empty_chunks=True)
     before = contents(out), cluster.ask("GET", f"/v1/simulations/{name}")
     assert "has drawdown" in refusal(simulate(WHOLE, 6, *keep).json(BAD_INPUT))
     assert (contents(out), cluster.ask("GET", f"/v1/simulations/{name}")) == before

@@ -17,7 +17,7 @@ SIDE = 96
 def test_hard_ground_is_certified_in_one_run(tmp_path, name):
     ground, trouble = HARD[name]
     model, store = landscape(SIDE, **ground), tmp_path / "model.zarr"
-    model.to_zarr(store, consolidated=False)
+    model.to_zarr(store, write_empty_chunks=True)
 
     def solve(*options):
         job = freewheel("solve", store, "--blocks", 9, "--out", tmp_path / "x.npy", "--json", *options).json()
@@ -40,7 +40,7 @@ def test_an_aquifer_that_is_sealed_in_tight_rock_settles_in_many_blocks(tmp_path
     model = model.assign(top=(cells[:2], top[..., 0]), bottom=(cells, top - [100, 120, 140, 160]), convertible=True)
     model = model.assign(k=(cells, k * np.exp(np.sin(x / 5) * np.cos(y / 5))), recharge=1e-3)
     model = model.assign(drain_elevation=(model.top - 1).where(model.layer == 1), drain_conductance=1e3)
-    model.to_zarr(tmp_path / "m.zarr", consolidated=False, write_empty_chunks=True)
+    model.to_zarr(tmp_path / "m.zarr", write_empty_chunks=True)
     for _ in range(30):
         ran = freewheel("solve", tmp_path / "m.zarr", "--blocks", 16, "--threads", 2, "--time-limit", 20, "--json")
         job = json.loads(ran.stdout)

@@ -42,21 +42,21 @@ def test_a_projections_unit_of_height_counts_unless_an_elevation_states_one(vers
 def test_a_model_whose_cells_were_measured_without_the_unit_of_height_is_still_read(tmp_path, units):
     """As format 10 measured them."""
     model, store = stating(strip(*DEGREES), **units), tmp_path / "model.zarr"
-    model.assign_attrs(crs="EPSG:4269").to_zarr(store)
+    model.assign_attrs(crs="EPSG:4269").to_zarr(store, write_empty_chunks=True)
     with LocalCluster(tmp_path, "--sites=1", "--workers=2") as cluster:
         cluster.run("load", store).json()
         job = cluster.run("submit", "model", "--wait").json()["id"]
-        model.assign_attrs(crs="EPSG:4269+6360").to_zarr(store, mode="w")
+        model.assign_attrs(crs="EPSG:4269+6360").to_zarr(store, mode="w", write_empty_chunks=True)
         cluster.run("fetch", job, "--out", tmp_path / "heads.zarr").json()
     assert xr.load_dataset(tmp_path / "heads.zarr")["head"].max().item() - 60 == pytest.approx(4.157, abs=1e-3)
 
 
 def test_time_steps_do_not_start_from_heads_in_another_unit(tmp_path):
     days = strip(*DEGREES).assign_coords(time=[1.0, 2.0]).assign(initial_head=60.0, specific_storage=1e-3)
-    stating(days, top="m").to_zarr(tmp_path / "days.zarr")
+    stating(days, top="m").to_zarr(tmp_path / "days.zarr", write_empty_chunks=True)
     with LocalCluster(tmp_path, "--sites=1", "--workers=2") as cluster:
         for unit in "m", "ft":
-            stating(strip(*DEGREES), top=unit).to_zarr(store := tmp_path / f"{unit}.zarr")
+            stating(strip(*DEGREES), top=unit).to_zarr(store := tmp_path / f"{unit}.zarr", write_empty_chunks=True)
             job = cluster.run("simulate", store, "--out", heads := tmp_path / f"heads-{unit}.zarr").json()["id"]
             for option, start in ("--from-job", job), ("--from-heads", heads):
                 outcome = cluster.run("simulate", tmp_path / "days.zarr", "--name", unit + option, option, start)

@@ -3,7 +3,6 @@
 An answer is of the copy at the site that was asked, or is refused with the name of what differs.
 """
 
-import functools
 import os
 import shutil
 from pathlib import Path
@@ -21,8 +20,10 @@ from test_zarr import plain
 from valley import STRESSES, head_of, refusal, through, true_head, valley
 from valley import write as write_whole
 
-# As by default in xarray, a chunk that is set to the fill value is deleted.
-write = functools.partial(write_whole, write_empty_chunks=False)
+
+def write(dataset, path, seal=False, mode="w", **options):
+    """As by default in xarray, a chunk that is set to the fill value is deleted. Only a new store with no seal has all."""
+    return write_whole(dataset, path, seal, mode, write_empty_chunks=mode == "w" and not seal, **options)
 
 
 class TwoSites(OperatedCluster):
@@ -169,6 +170,7 @@ class Paved:
     def __init__(self, cluster, name, seal):
         cluster.go_to(0)
         self.cluster, self.model = cluster, plain(48)
+        self.loss = "recharge has lost its file" if seal else "recharge lacks its chunk"
         self.store, self.night = (f"/proc/self/cwd/{name}-{seal}{end}.zarr" for end in ("", "-night"))
         for data, store in ((self.model, self.store), (self.model[STRESSES], self.night)):
             write(data, store, seal, encoding={"recharge": {"fill_value": 0.0, "chunks": (8, 8)}})
@@ -197,7 +199,7 @@ class Paved:
         for store in (self.store, self.night):
             for row, column in chunks:
                 Path(store, f"recharge/c/{column}/{row}").unlink()
-        assert all("run `freewheel seal --partial`" in it for it in self.refusals())
+        assert all(self.loss in it for it in self.refusals())
         for store in (self.store, self.night):
             assert self.cluster.run("seal", store, "--partial").json() == {"left_out": len(chunks)}
 
@@ -211,7 +213,7 @@ def test_nor_if_the_site_has_blocks_and_the_deleted_chunk_lies_away_from_them(cl
     paved = Paved(cluster, "paved", seal)
     for chunks in (paved.away[:1], paved.away[-1:], paved.away[: len(paved.away) // 2]):
         paved.pave(chunks)
-        assert all("recharge has lost its file" in it for it in paved.refusals())
+        assert all(paved.loss in it for it in paved.refusals())
 
 
 @pytest.mark.parametrize("seal", [True, False])
@@ -228,7 +230,7 @@ def test_a_change_that_deletes_all_that_the_site_does_not_read_and_nothing_else_
     monkeypatch.chdir(cluster.home)
     paved = Paved(cluster, "all-paved", seal=True)
     paved.pave(paved.away)
-    assert all("recharge has lost its file" in it for it in paved.refusals())
+    assert all(paved.loss in it for it in paved.refusals())
 
 
 def test_a_copy_may_leave_out_a_single_chunk_that_its_site_does_not_read(cluster, monkeypatch):
@@ -243,24 +245,26 @@ def test_a_declaration_excuses_no_later_change(cluster, monkeypatch, seal):
     monkeypatch.chdir(cluster.home)
     paved = Paved(cluster, "declared", seal)
     paved.leave_out(paved.away[1:])
-    paved.pave(paved.away[:1])
-    assert all("recharge has lost its file" in it for it in paved.refusals())
+    with pytest.raises(FileNotFoundError):
+        paved.pave(paved.away[:1])
     # The copy is made whole again, and a change then deletes a chunk that it once left out.
     for store in (paved.store, paved.night):
         shutil.copytree(cluster.copies(1) / os.path.basename(store), store, dirs_exist_ok=True)
     assert paved.refusals() == ["", ""]
     paved.pave(paved.away[1:2])
-    assert all("recharge has lost its file" in it for it in paved.refusals())
+    assert all(paved.loss in it for it in paved.refusals())
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="J64: such a change alters no file")
 def test_emptying_a_chunk_that_the_copy_leaves_out_is_noticed(cluster, monkeypatch):
     monkeypatch.chdir(cluster.home)
     paved = Paved(cluster, "emptied", seal=True)
     paved.leave_out(paved.away)
-    paved.pave(paved.away)
-    if not all(paved.refusals()):
-        pytest.fail("the other site's old recharge was certified")
+    with pytest.raises(FileNotFoundError):
+        paved.pave(paved.away)
+    # This makes the missing descriptions anew, so it does not fail.
+    for store in paved.store, paved.night:
+        write(0 * paved.model[["recharge"]], store, mode="a", encoding={"recharge": {"fill_value": 0.0}})
+    assert all("another program has written to it" in it for it in paved.refusals())
 
 
 @pytest.mark.parametrize("seal", [True, False])
@@ -275,7 +279,7 @@ def test_a_site_that_gets_no_blocks_may_have_a_partial_copy_if_it_says_so(cluste
     cluster.go_to(int(layout["sites"][layout["blocks"][0]["site"]] == "site0"))
     Path(night, "recharge/c/0/0").unlink()
     submit = ["submit", loaded["name"], "--stresses", night, "--wait"]
-    assert "recharge has lost its file" in refusal(cluster.run(*submit).lines[-1])
+    assert f"recharge {'has lost its file' if seal else 'lacks its chunk'}" in refusal(cluster.run(*submit).lines[-1])
     cluster.run("seal", night, "--partial").json()
     assert head_of(cluster, cluster.run(*submit).json()) == pytest.approx(true_head(valley(rain=2e-3)))
 
@@ -381,4 +385,4 @@ def test_a_chunk_that_every_unsealed_copy_declares_left_out_is_not_taken_for_emp
         Path(store, f"recharge/c/{column}/{row}").unlink()
         cluster.run("seal", store, "--partial").json()
     line = cluster.run("load", store, "--blocks", 2, "--overlap", 2).lines[-1]
-    assert "every copy of the store is declared to leave out the file fixed_head/c/0" in refusal(line)
+    assert "leaves out the file fixed_head/c/0, which is needed" in refusal(line)

@@ -104,7 +104,7 @@ def test_a_store_that_is_fitted_to_modflows_heads_takes_no_other_values(connecte
     heads = layered.solve(model.transpose("x", "y", ...))["head"].values
     assert np.nan_to_num(heads, nan=-1e30).ravel() == pytest.approx(by_modflow(tmp_path).ravel(), abs=1e-4)
 
-    (model[["fixed_head"]] + 1).to_zarr(night := tmp_path / "night.zarr")
+    (model[["fixed_head"]] + 1).to_zarr(night := tmp_path / "night.zarr", write_empty_chunks=True)
     (changes := tmp_path / "changes.json").write_text(json.dumps([{"variable": "k", "scale": 2}]))
     for attempt in (
         lambda: layered.solve(model.assign(recharge=1e-3)),
@@ -134,7 +134,9 @@ def test_nor_does_it_take_other_times_or_another_start(connected, tmp_path):
     modflow.to_zarr(tmp_path, store := tmp_path / "store.zarr")
     model = xr.open_zarr(store, consolidated=False).load().drop_encoding()
     assert layered.solve(model)["head"].max() == pytest.approx(16)
-    xr.full_like(model.initial_head, 40.0).to_dataset(name="head").to_zarr(start := tmp_path / "start.zarr")
+    xr.full_like(model.initial_head, 40.0).to_dataset(name="head").to_zarr(
+        start := tmp_path / "start.zarr", write_empty_chunks=True
+    )
     for attempt in (
         lambda: layered.solve(model.assign_coords(time=[3000.0])),
         lambda: connected._run("simulate", store, name=tmp_path.name, from_heads=start),

@@ -49,7 +49,7 @@ def draw(name, seed):
 
 
 def heads(model, folder, frame=Frame(), **options):
-    frame.of(model).to_zarr(folder / "m.zarr", mode="w", consolidated=False)
+    frame.of(model).to_zarr(folder / "m.zarr", mode="w", write_empty_chunks=True)
     x = freewheel.solve(folder / "m.zarr", time_limit_s=LIMIT, progress=False, **options).x.reshape(SIDE, SIDE, 2)
     active = (model.get("active", True) & (model.y * model.x * model.layer > 0)).transpose("y", "x", "layer")
     return np.where(active, frame.metres(x), 0)

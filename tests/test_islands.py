@@ -396,7 +396,7 @@ def test_an_overdrawn_island_on_a_dry_slope_is_certified_by_the_tiers(tmp_path):
     drain = xr.where((model.y == 1200) & (model.x == 0), 150.0, np.nan)
     model = model.assign(drain_elevation=drain, drain_conductance=40.0, well_layer=1, well_rate=("well", [3.0, -6.0]))
     model = model.assign(well_x=("well", [250.0, 150.0]), well_y=("well", [1280.0, 1520.0]))
-    model.to_zarr(store := tmp_path / "slope.zarr", consolidated=False)
+    model.to_zarr(store := tmp_path / "slope.zarr", write_empty_chunks=True)
     heads = freewheel.solve(store, blocks=1, method="tiers", time_limit_s=60).x.reshape(24, 24)
     # The well takes half of what it asks, and so stands halfway up the lowest thousandth of its cell.
     assert heads[19, 3] == pytest.approx(bottom[19, 3] + (200 - bottom[19, 3]) / 2000, abs=1e-5)

@@ -150,7 +150,7 @@ def test_a_drain_alone_holds_the_heads_and_takes_all_the_recharge(valley, conver
 
 
 def test_a_rectangular_model_is_numbered_so_that_the_solver_takes_it_for_a_grid(valley, tmp_path):
-    valley.to_zarr(tmp_path / "valley.zarr", consolidated=False)
+    valley.to_zarr(tmp_path / "valley.zarr", write_empty_chunks=True)
     assert freewheel("solve", tmp_path / "valley.zarr", "--method=grid-tiers", "--json").json()["certified"]
 
 
@@ -225,7 +225,7 @@ def test_a_mask_that_is_a_coordinate_is_obeyed_whatever_its_attributes_and_type(
 
 def test_a_mask_that_is_a_coordinate_is_refused_if_it_cannot_be_read_or_has_another_name(masked, tmp_path):
     packed = {"active": {"filters": [numcodecs.Base64()]}}
-    masked.to_zarr(tmp_path / "packed.zarr", zarr_format=2, encoding=packed, consolidated=False)
+    masked.to_zarr(tmp_path / "packed.zarr", zarr_format=2, encoding=packed, write_empty_chunks=True)
     with pytest.raises(BadInput, match="as Zarr: active: "):
         layered.solve(tmp_path / "packed.zarr")
     with pytest.raises(BadInput, match="the coordinate idomain would be ignored"):
@@ -243,7 +243,9 @@ def test_a_coordinate_that_is_part_of_the_model_is_refused_if_it_holds_no_plain_
 
 
 def test_a_lost_chunk_of_a_mask_that_is_a_coordinate_is_refused(masked, tmp_path):
-    masked.to_zarr(store := tmp_path / "model.zarr", encoding={"active": {"chunks": (1, 3, 4)}}, consolidated=False)
+    masked.to_zarr(
+        store := tmp_path / "model.zarr", encoding={"active": {"chunks": (1, 3, 4)}}, write_empty_chunks=True
+    )
     (store / "active/c/1/1/0").unlink()
     with pytest.raises(BadInput, match="active lacks its chunk c/1/1/0"):
         layered.solve(store)

@@ -168,7 +168,7 @@ def test_every_guess_and_cut_gives_a_random_aquifer_the_same_heads(seed):
 def test_newtons_steps_settle_on_rainless_slopes_with_several_layers(tmp_path):
     """The work is bounded in runs: at most three polishings, and no other restart."""
     store, names = tmp_path / "m.zarr", ("named.npy", "usual.npy")
-    draw(9).to_zarr(store, consolidated=False)
+    draw(9).to_zarr(store, write_empty_chunks=True)
     options = "--method", "tiers", "--time-limit", 180
     job = command("solve", store, *options, "--out", tmp_path / names[0], "--json").json()
     assert job["certified"] and job["method"] == "tiers"

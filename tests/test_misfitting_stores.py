@@ -15,7 +15,7 @@ pytestmark = pytest.mark.filterwarnings("ignore::Warning")
 
 def test_a_night_with_more_cells_than_its_coordinates_is_refused(connected, tmp_path):
     connected._run("load", write(valley(), tmp_path / "model.zarr"), name=tmp_path.name)
-    valley()[STRESSES].to_zarr(night := tmp_path / "night.zarr", consolidated=False)
+    valley()[STRESSES].to_zarr(night := tmp_path / "night.zarr", write_empty_chunks=True)
     fine = np.full((2 * valley().sizes["y"], 2 * valley().sizes["x"]), 1e-3)
     zarr.open_group(night).create_array("recharge", data=fine, dimension_names=["y", "x"], overwrite=True)
     with pytest.raises(BadInput, match="recharge is longer along y"):
@@ -24,7 +24,7 @@ def test_a_night_with_more_cells_than_its_coordinates_is_refused(connected, tmp_
 
 def test_so_is_an_append_that_was_repeated_until_it_is_mended(connected, tmp_path):
     model = through([1.0, 2.0], valley()).assign(recharge=("time", [1e-3, 2e-3]))
-    model.to_zarr(store := tmp_path / "days.zarr", consolidated=False)
+    model.to_zarr(store := tmp_path / "days.zarr", write_empty_chunks=True)
     before = layered.simulate(store, connected, name=tmp_path.name)[-1]
     heads, group = before.window(), zarr.open_group(store)
     group["recharge"].append(np.array([3e-3, 3e-3]))

@@ -39,6 +39,7 @@ def by_zarr(model, path, version, **fills):
         attributes = it.attrs | ({"_ARRAY_DIMENSIONS": it.dims} if version == 2 else {})
         options = {"shape": it.shape, "dtype": it.dtype, "fill_value": fills.get(name, 0), "attributes": attributes}
         group.create_array(name, **options, **names, config={"write_empty_chunks": True})[...] = it.values
+    zarr.consolidate_metadata(path)
     return path
 
 

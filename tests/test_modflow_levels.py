@@ -128,7 +128,7 @@ def test_the_drain_of_an_imported_island_takes_what_is_later_added(libmf6, tmp_p
         with_outlets(aquifer(tmp_path, uneven(8, 0), island=True, wells=WELL), "drains", 25), tmp_path / "1.zarr"
     )
     with xr.open_zarr(tmp_path / "1.zarr", consolidated=False) as store:
-        store.load().assign(recharge=1e-4).drop_encoding().to_zarr(tmp_path / "2.zarr", consolidated=False)
+        store.load().assign(recharge=1e-4).drop_encoding().to_zarr(tmp_path / "2.zarr", write_empty_chunks=True)
     assert layered.solve(tmp_path / "2.zarr")["head"].values[:, -3:, -3:] == pytest.approx(25.1, abs=0.1)
 
 

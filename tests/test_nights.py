@@ -31,7 +31,7 @@ def tomorrow(model):
 
 
 def write_stresses(model, path, **options):
-    model[STRESSES].to_zarr(path, consolidated=False, **options)
+    model[STRESSES].to_zarr(path, write_empty_chunks=True, **options)
     return path
 
 
@@ -64,7 +64,7 @@ def test_a_night_may_be_written_over_the_last_in_a_sealed_store_and_be_edited(co
     layered.seal(write(model, store))
     layered.simulate(store, connected)
     wetter = model.assign(recharge=2 * model.recharge)
-    wetter[["recharge"]].to_zarr(store, mode="r+", consolidated=False)
+    wetter[["recharge"]].to_zarr(store, mode="r+", write_empty_chunks=True)
     with pytest.raises(BadInput, match="recharge has got other contents"):
         layered.night("overwritten", store, connected)
     layered.seal(store)
@@ -130,7 +130,7 @@ def test_stresses_that_do_not_fit_are_refused_by_name(connected, tmp_path):
         (stresses.assign(well_x=30, well_y=0, well_layer=1), "has a well, but is inactive"),
         (stresses.assign(well_rate=("well", [np.inf, 1])), "its wells: the rate of a well must be finite"),
     ]:
-        wrong.to_zarr(path, mode="w", consolidated=False)
+        wrong.to_zarr(path, mode="w", write_empty_chunks=True)
         with pytest.raises(BadInput, match=complaint):
             connected.submit("refusing", stresses=path)
 

@@ -27,7 +27,7 @@ def test_a_value_that_overflows_is_refused_with_its_cell(tmp_path):
     ]
     with LocalCluster(tmp_path, "--sites=1", "--workers=2") as cluster:
         for number, odd in enumerate(odd_models):
-            odd.to_zarr(store := tmp_path / f"valley-{number}.zarr", consolidated=False)
+            odd.to_zarr(store := tmp_path / f"valley-{number}.zarr", write_empty_chunks=True)
             layered.seal(store)
             message = cluster.run("load", store).json(BAD_INPUT)["error"]["message"]
             assert "overflows" in message and "y 550.0, x 550.0" in message

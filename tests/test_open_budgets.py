@@ -52,7 +52,7 @@ def test_nor_does_it_from_a_guess_that_spreads_the_well_over_the_whole_island(tm
     pumped = pumped_island(1500, -0.01, 1e10, recharge=5e-7).assign(initial_head=1520.0)
     fed = pumped.assign(recharge=pumped.recharge.where(pumped.x < 600, 0.01 / (33 * 40 * 1e4)))
     for name, model in ("pumped", pumped), ("fed", fed):
-        model.to_zarr(tmp_path / f"{name}.zarr", consolidated=False, write_empty_chunks=True)
+        model.to_zarr(tmp_path / f"{name}.zarr", write_empty_chunks=True)
     guess = freewheel.solve(tmp_path / "fed.zarr", blocks=blocks).x
     with pytest.raises(NotCertified, match="singular and inconsistent"):
         freewheel.solve(tmp_path / "pumped.zarr", x0=guess, method="gauss-seidel", blocks=blocks, time_limit_s=60)

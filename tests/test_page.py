@@ -58,7 +58,9 @@ def test_a_certified_job_shows_its_certificate_and_its_heads(cluster, page):
 
 def test_a_layered_job_shows_its_coordinates_and_its_budget_by_system(cluster, page, tmp_path):
     model = national(2, side=40)[0].sortby("y").sortby("x").isel(river_system=[0])
-    model.assign_coords(river_system=["<i>Rhine</i>"], layer=10 * model.layer).to_zarr(tmp_path / "land.zarr")
+    model.assign_coords(river_system=["<i>Rhine</i>"], layer=10 * model.layer).to_zarr(
+        tmp_path / "land.zarr", write_empty_chunks=True
+    )
     job = cluster.run("simulate", tmp_path / "land.zarr").json()
     other = cluster.run("submit", "<b>basin</b>", "--wait").json()["id"]
     page.goto(cluster.run("page").json()["url"] + f"&job={job['id']}")

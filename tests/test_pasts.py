@@ -92,7 +92,7 @@ def lakeside(times):
 
 def simulate(cluster, folder, model, **options):
     """Each step's job."""
-    model.to_zarr(folder / "model.zarr", consolidated=False)
+    model.to_zarr(folder / "model.zarr", write_empty_chunks=True)
     layered.seal(folder / "model.zarr")
     jobs = []
     cluster._run("simulate", folder / "model.zarr", name=folder.name, no_budget=True, hear=jobs.append, **options)

@@ -24,10 +24,10 @@ def data(tmp_path_factory):
     for store in ("models/open", "private/valley", "private/secret", "users/ada/hers", "users/bob/his"):
         write(plain(24), data / f"{store}.zarr")
     for folder in ("private", "users/bob"):
-        plain(24, seed=2)[STRESSES].to_zarr(data / folder / "night.zarr", consolidated=False)
+        plain(24, seed=2)[STRESSES].to_zarr(data / folder / "night.zarr", write_empty_chunks=True)
         for name in ("multiplier", "zone"):
             field = (1 + 0 * plain(24).k).to_dataset(name=name)
-            field.to_zarr(data / folder / f"{name}.zarr", consolidated=False)
+            field.to_zarr(data / folder / f"{name}.zarr", write_empty_chunks=True)
     return data
 
 
@@ -115,7 +115,7 @@ def test_a_reader_gets_a_models_coordinates_and_names_no_path(cluster, reader, d
         origin = layout["origin"] | {"store": f"{data}/{store}.zarr"}
         window = {"origin": origin, "window": layout["blocks"][0]["tile"], "is_last": False}
         assert reader.status("POST", "/v1/geometries", window) == status
-    (1 + 0 * plain(24).k).to_dataset(name="zone").to_zarr(data / "models/zone.zarr", consolidated=False)
+    (1 + 0 * plain(24).k).to_dataset(name="zone").to_zarr(data / "models/zone.zarr", write_empty_chunks=True)
     by_zone = [{"flow": "wells", "zones": f"{data}/models/zone.zarr", "zone": 1}]
     assert cluster.ask("POST", f"/v1/jobs/{cluster.job}/observations", by_zone) == pytest.approx([-250])
     status, answer = cluster.persist("POST", f"/v1/jobs/{cluster.job}/observations", by_zone, token=reader.token)
@@ -163,7 +163,7 @@ def test_a_store_that_was_loaded_by_its_owners_link_is_open_to_all(cluster, bob,
 @pytest.mark.parametrize("way", ["changes", "conductivity"])
 def test_a_reader_gets_the_screened_wells_of_a_job_with_a_field(bob, reader, data, way):
     field = str(data / f"users/bob/{way}.zarr")
-    (2 + 0 * plain(24).k).to_dataset(name="multiplier").to_zarr(field, consolidated=False)
+    (2 + 0 * plain(24).k).to_dataset(name="multiplier").to_zarr(field, write_empty_chunks=True)
     change = {"variable": "k", "scale": field} if way == "changes" else {"field": field}
     job = bob.ask("POST", "/v1/jobs", {"model": "valley", way: [change]})["id"]
     bob.run("watch", job).json()
@@ -172,7 +172,7 @@ def test_a_reader_gets_the_screened_wells_of_a_job_with_a_field(bob, reader, dat
 
 def test_a_field_stays_open_when_another_user_has_used_it_too(cluster, bob, reader, data):
     ada, field = User(cluster, "alma", "submitter"), str(data / "users/bob/shared.zarr")
-    (3 + 0 * plain(24).k).to_dataset(name="multiplier").to_zarr(field, consolidated=False)
+    (3 + 0 * plain(24).k).to_dataset(name="multiplier").to_zarr(field, write_empty_chunks=True)
     submission = {"model": "valley", "changes": [{"variable": "k", "scale": field}]}
     jobs = [user.run("watch", user.ask("POST", "/v1/jobs", submission)["id"]).json()["id"] for user in (bob, ada)]
     time.sleep(6)  # Workers remember a store's owners for five seconds.

@@ -33,7 +33,7 @@ def store(tmp_path):
     made = model().assign_coords(well=["P1", "P2"], river_system=["main", "brooks"])
     made = made.assign(well_x=("well", [350.0, 450]), well_y=250.0, well_layer=2, well_rate=("well", [-5.0, -7]))
     made = made.assign(river_stage=("river_system", [22.0, 21]), river_conductance=1.0, river_bottom=10.0)
-    made.to_zarr(tmp_path / "model.zarr", consolidated=False)
+    made.to_zarr(tmp_path / "model.zarr", write_empty_chunks=True)
     return tmp_path / "model.zarr"
 
 

@@ -86,7 +86,7 @@ def lowland(random):
 @pytest.mark.parametrize("seed", [1, 2, 3])
 @pytest.mark.parametrize("land", [hills, lowland])
 def test_drains_do_not_turn_for_ever(tmp_path, land, seed):
-    land(np.random.default_rng(seed)).to_zarr(tmp_path / "model.zarr", consolidated=False)
+    land(np.random.default_rng(seed)).to_zarr(tmp_path / "model.zarr", write_empty_chunks=True)
     job = freewheel("solve", tmp_path / "model.zarr", "--blocks", 4, "--time-limit", 60, "--json").json()
     assert_unaided(judge([job], []))
 

@@ -110,7 +110,7 @@ def test_groups_and_stray_folders_are_passed_over_but_a_variable_without_its_des
 def test_a_zipped_store_is_read_however_it_was_zipped(connected, tmp_path):
     with zarr.storage.ZipStore(tmp_path / "direct.zarr.zip", mode="w") as store:
         shards = {"recharge": {"chunks": (4, 512), "shards": (4096, 1024)}}
-        rainy().to_zarr(store, consolidated=False, encoding=shards)
+        rainy().to_zarr(store, encoding=shards, write_empty_chunks=True)
     write(rainy(), tmp_path / "m.zarr", seal=True, zarr_format=2)
     contents = shutil.make_archive(tmp_path / "contents", "zip", tmp_path / "m.zarr")
     folder = shutil.make_archive(tmp_path / "folder", "zip", tmp_path, "m.zarr")

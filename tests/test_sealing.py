@@ -31,7 +31,7 @@ def test_chunks_that_the_writer_left_out_are_refused_until_the_store_is_sealed(t
     assert imbalance(model, layered.solve(store)["head"]) <= 1.001e-8 and not recwarn
 
 
-def test_a_desert_needs_a_seal_but_a_sea_does_not(tmp_path):
+def test_a_desert_needs_a_seal_and_so_does_a_sea(tmp_path):
     model = plain(24)
     corner = (model.x > model.x[CHUNK - 1]) & (model.y < model.y[CHUNK - 1])
     desert = model.assign(recharge=model.recharge.where(~corner, 0), well_x=("well", [400, 500]))
@@ -45,8 +45,10 @@ def test_a_desert_needs_a_seal_but_a_sea_does_not(tmp_path):
 
     sea = desert.assign(active=~corner, recharge=model.recharge.where(~corner))
     sea = write(sea, tmp_path / "sea.zarr", encoding={"recharge": CHUNKS["recharge"]}, write_empty_chunks=False)
-    with pytest.warns(RuntimeWarning, match="recharge"):
-        assert layered.solve(sea)["head"].count() == 3 * 3 * CHUNK**2
+    with pytest.raises(BadInput, match="lacks its chunk"):
+        layered.solve(sea)
+    layered.seal(sea)
+    assert layered.solve(sea)["head"].count() == 3 * 3 * CHUNK**2
 
 
 @pytest.mark.parametrize(

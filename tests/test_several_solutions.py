@@ -95,7 +95,7 @@ def second_tries(job):
 @pytest.mark.parametrize("seed", [1, 2, 3])
 def test_wells_that_can_just_be_fed_do_not_fail(tmp_path, seed):
     valley, store = Valley(seed, demand=0.98), tmp_path / "valley.zarr"
-    valley.dataset().to_zarr(store, consolidated=False)
+    valley.dataset().to_zarr(store, write_empty_chunks=True)
     for blocks in (1, 4, 9):
         job, heads = solve(store, "--blocks", blocks)
         assert abs(heads - valley.picard(valley.rates)).max() < 1e-2
@@ -107,8 +107,10 @@ def test_wells_that_can_just_be_fed_do_not_fail(tmp_path, seed):
 )
 def test_wells_that_can_be_fed_do_not_fail_from_a_guess_that_is_dry_or_low(tmp_path, method, blocks):
     valley, guess = Valley(21, demand=0.5), tmp_path / "guess.npy"
-    valley.dataset().to_zarr(tmp_path / "tonight.zarr", consolidated=False)
-    valley.dataset().assign(well_rate=("well", -6 * valley.rates)).to_zarr(tmp_path / "last.zarr", consolidated=False)
+    valley.dataset().to_zarr(tmp_path / "tonight.zarr", write_empty_chunks=True)
+    valley.dataset().assign(well_rate=("well", -6 * valley.rates)).to_zarr(
+        tmp_path / "last.zarr", write_empty_chunks=True
+    )
     _, last_night = solve(tmp_path / "last.zarr", "--blocks", 1)
     assert (last_night - valley.bottom.ravel()).min() < 0.05, "no well has failed"
     for heads in last_night, valley.bottom.ravel() + 0.3:
@@ -123,7 +125,7 @@ def test_nor_does_a_guess_decide_where_a_cell_could_be_wet_only_with_those_above
     tmp_path, method, is_confined
 ):
     valley, guess = Valley(21, demand=0.5), tmp_path / "guess.npy"
-    valley.in_two_layers(is_confined).to_zarr(tmp_path / "tonight.zarr", consolidated=False)
+    valley.in_two_layers(is_confined).to_zarr(tmp_path / "tonight.zarr", write_empty_chunks=True)
     _, wet = solve(tmp_path / "tonight.zarr", "--method", "grid-tiers")
     heads = wet.reshape(SIDE, SIDE, 2).copy()
     assert (heads[..., 0] - valley.bottom).min() > 1
@@ -135,21 +137,21 @@ def test_nor_does_a_guess_decide_where_a_cell_could_be_wet_only_with_those_above
 
 def test_a_guess_that_leads_to_the_wet_solution_is_not_set_aside(tmp_path):
     valley, store = Valley(21, demand=0.5), tmp_path / "valley.zarr"
-    valley.dataset().to_zarr(store, consolidated=False)
+    valley.dataset().to_zarr(store, write_empty_chunks=True)
     np.save(tmp_path / "guess.npy", valley.picard(valley.rates))
     assert solve(store, "--x0", tmp_path / "guess.npy", "--method", "grid-tiers")[0]["events"] == []
 
 
 @pytest.mark.parametrize("demand", [0.5, 2])
 def test_the_last_resort_solves_a_valley_in_several_blocks(tmp_path, demand):
-    Valley(21, demand).dataset().to_zarr(tmp_path / "valley.zarr", consolidated=False)
+    Valley(21, demand).dataset().to_zarr(tmp_path / "valley.zarr", write_empty_chunks=True)
     one, several = (solve(tmp_path / "valley.zarr", "--method", "gauss-seidel", "--blocks", it)[1] for it in (1, 4))
     assert abs(one - several).max() < 1e-3
 
 
 def test_the_last_resort_dries_no_cell_on_its_way_down(tmp_path):
     store = tmp_path / "valley.zarr"
-    Valley(21, demand=0.9).in_two_layers(is_confined=True).to_zarr(store, consolidated=False)
+    Valley(21, demand=0.9).in_two_layers(is_confined=True).to_zarr(store, write_empty_chunks=True)
     wet, found = (solve(store, "--method", it, "--blocks", 1)[1] for it in ("grid-tiers", "gauss-seidel"))
     assert abs(found - wet).max() < 1e-2
 
@@ -158,7 +160,7 @@ def test_cells_side_by_side_over_a_field_of_wells_are_not_left_dry(tmp_path):
     valley = Valley(12, demand=0.63)
     rows, columns = (np.minimum(it, SIDE - 2) for it in valley.wells)
     valley.wells, valley.rates = (np.tile(rows, 2), np.append(columns, columns + 1)), np.tile(valley.rates, 2)
-    valley.in_two_layers(is_confined=True).to_zarr(store := tmp_path / "valley.zarr", consolidated=False)
+    valley.in_two_layers(is_confined=True).to_zarr(store := tmp_path / "valley.zarr", write_empty_chunks=True)
     wet, found = (solve(store, "--method", it, "--blocks", 1)[1] for it in ("grid-tiers", "nonlinear-tiers"))
     assert abs(found - wet).max() < 1e-2
 
@@ -176,7 +178,7 @@ def fields_of_wells(seed, cells, demand, top, rock):
 
 
 def distance_from_newtons_heads(model, folder, *options, blocks=1):
-    model.to_zarr(store := folder / "valley.zarr", consolidated=False)
+    model.to_zarr(store := folder / "valley.zarr", write_empty_chunks=True)
     wet = solve(store, "--method", "grid-tiers", "--blocks", 1)[1]
     return abs(solve(store, "--method", "nonlinear-tiers", "--blocks", blocks, *options)[1] - wet).max()
 
@@ -268,7 +270,7 @@ def test_nor_if_the_job_steps_down_from_the_tiers(tmp_path):
     rows, columns = [44, 24, 46, 0, 36, 31, 13, 34, 21, 15, 41, 35], [0, 46, 42, 7, 0, 45, 21, 13, 22, 45, 32, 39]
     valley.wells = np.tile(rows, 2), np.append(columns, np.add(columns, 1))
     valley.rates = np.tile([524.0, 173, 59, 302, 149, 226, 128, 436, 612, 146, 152, 458], 2)
-    with_drains_for_wells(valley, model, depth=5).to_zarr(store := tmp_path / "valley.zarr", consolidated=False)
+    with_drains_for_wells(valley, model, depth=5).to_zarr(store := tmp_path / "valley.zarr", write_empty_chunks=True)
     _, wet = solve(store, "--method", "grid-tiers", "--blocks", 1)
     options = "--blocks", 9, *OVERLAP_OF_LARGE_TILES, "--workers", 1, "--time-limit", 20
     assert abs(solve(store, *options)[1] - wet).max() < 1e-3
@@ -285,7 +287,7 @@ def test_nor_are_cells_that_deep_drains_leave_wet(tmp_path, layers, depth, stren
         conductance[*cells, 0] = strength * valley.rates / 2 / (depth + 5)
     model = model.drop_vars(["well_layer", "well_y", "well_x", "well_rate"])
     model = model.assign(drain_elevation=(model["k"].dims, elevation), drain_conductance=(model["k"].dims, conductance))
-    model.to_zarr(store := tmp_path / "valley.zarr", consolidated=False)
+    model.to_zarr(store := tmp_path / "valley.zarr", write_empty_chunks=True)
     wet, found = (solve(store, "--method", it, "--blocks", 1)[1] for it in ("grid-tiers", "nonlinear-tiers"))
     assert (wet[::layers] - valley.bottom.ravel()).min() > 1
     assert abs(found - wet).max() < 1e-2
@@ -298,13 +300,13 @@ def never_stands_still(store, blocks):
 
 @pytest.mark.parametrize("demand", [1.5, 4])
 def test_blocks_agree_on_which_wells_fail_when_some_must(tmp_path, demand):
-    Valley(2, demand).dataset().to_zarr(tmp_path / "valley.zarr", consolidated=False)
+    Valley(2, demand).dataset().to_zarr(tmp_path / "valley.zarr", write_empty_chunks=True)
     assert all(never_stands_still(tmp_path / "valley.zarr", blocks) for blocks in (4, 9, 12) * 2)
 
 
 @pytest.mark.parametrize("demand", [0.97, 2.5])
 def test_the_nonlinear_tiers_settle_which_wells_fail_under_a_dry_layer(tmp_path, demand):
-    Valley(102, demand).in_two_layers(is_confined=False).to_zarr(tmp_path / "valley.zarr", consolidated=False)
+    Valley(102, demand).in_two_layers(is_confined=False).to_zarr(tmp_path / "valley.zarr", write_empty_chunks=True)
     assert all(never_stands_still(tmp_path / "valley.zarr", blocks) for blocks in (1, 5))
 
 
@@ -332,7 +334,7 @@ def coast(store, night, seed=9202, rows=range(128), columns=range(8864, 9184)):
     }
     places = {"y": 100.0 * np.arange(len(window.rows)), "x": 100.0 * np.arange(len(window.columns))}
     places["layer"] = np.arange(LAYERS)
-    xr.Dataset(variables, places).to_zarr(store, consolidated=False, write_empty_chunks=True)
+    xr.Dataset(variables, places).to_zarr(store, write_empty_chunks=True)
     return store
 
 
@@ -387,7 +389,7 @@ def test_nor_does_one_that_is_near_another_block(tmp_path):
 
 
 def test_a_job_keeps_to_the_method_that_it_named_when_wells_fail(tmp_path):
-    Valley(21, demand=2).dataset().to_zarr(store := tmp_path / "valley.zarr", consolidated=False)
+    Valley(21, demand=2).dataset().to_zarr(store := tmp_path / "valley.zarr", write_empty_chunks=True)
     job, _ = solve(store, "--method", "nonlinear-tiers", "--blocks", 1)
     assert job["method"] == "nonlinear-tiers", job["events"]
 

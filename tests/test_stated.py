@@ -12,7 +12,6 @@ from zarr import codecs
 
 from freewheel import BadInput, layered
 from object_store import ObjectStore
-from open_bugs import Breach, promised
 from support import freewheel
 from test_inherited_attributes import stating
 from test_missing_values import head, in_degrees
@@ -135,7 +134,6 @@ def test_a_lost_chunk_of_flags_by_layer_is_known_by_its_folder(tmp_path, name, v
         layered.solve(without_the_chunk_of(name, ("layer", [value]), tmp_path / "m.zarr"))
 
 
-@pytest.mark.xfail(strict=True, raises=Breach, reason="N586: the files are those that xarray writes for 0 or False")
 @pytest.mark.parametrize(
     ("name", "value", "zero", "version"),
     [
@@ -145,17 +143,20 @@ def test_a_lost_chunk_of_flags_by_layer_is_known_by_its_folder(tmp_path, name, v
     ],
 )
 def test_a_lost_chunk_of_a_single_flag_is_refused(tmp_path, name, value, zero, version):
-    """A case may fail only if its files and folders are those of a sound store."""
+    """Its files and folders are those of a sound store, so that one is refused too, until it is sealed."""
 
     def contents(store):
         return {it.relative_to(store): it.is_file() and it.read_bytes() for it in store.rglob("*")}
 
-    options = dict(zarr_format=version, consolidated=False)
+    options = dict(zarr_format=version)
     store = without_the_chunk_of(name, value, tmp_path / "m.zarr", **options)
     valley().assign({name: zero}).to_zarr(sound := tmp_path / "sound.zarr", **options)
     assert contents(store) == contents(sound)
-    with promised(pytest.fail.Exception), pytest.raises(BadInput, match=f"{name} lacks its chunk"):
-        layered.solve(store)
+    for each in store, sound:
+        with pytest.raises(BadInput, match=f"{name} lacks its chunk .* run `freewheel seal` on {each}"):
+            layered.solve(each)
+    assert layered.seal(sound) == {name: 0}
+    assert head(sound) == pytest.approx(head(valley().assign({name: zero})))
 
 
 @pytest.mark.parametrize("version", [2, 3])
@@ -166,6 +167,17 @@ def test_a_lost_variable_is_missed_by_the_list_that_xarray_writes(tmp_path, vers
         layered.solve(store)
     layered.seal(store)
     assert head(store) == pytest.approx(head(valley().drop_vars("recharge")))
+
+
+@pytest.mark.parametrize("version", [2, 3])
+def test_a_store_that_does_not_list_its_variables_needs_its_seal(tmp_path, version):
+    valley().to_zarr(store := tmp_path / "m.zarr", zarr_format=version, consolidated=False, write_empty_chunks=True)
+    shutil.rmtree(shutil.copytree(store, lossy := tmp_path / "lossy.zarr") / "recharge")
+    for each in store, lossy:
+        with pytest.raises(BadInput, match=f"no consolidated metadata.* run `freewheel seal` on {each}"):
+            layered.solve(each)
+    layered.seal(store)
+    assert head(store) == pytest.approx(true_head(valley()))
 
 
 CHECKSUMS = ["Adler32", "CRC32", "CRC32C", "Fletcher32"]

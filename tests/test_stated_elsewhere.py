@@ -103,9 +103,11 @@ def test_a_remark_that_changes_nothing_is_taken():
 
 @pytest.mark.filterwarnings("ignore::Warning")
 @pytest.mark.parametrize("version", [2, 3])
-def test_constants_for_which_xarray_writes_no_chunk_are_read(tmp_path, version):
+def test_constants_for_which_xarray_writes_no_chunk_are_read_once_they_are_sealed(tmp_path, version):
     model = valley().assign_coords(layer=[0]).assign(bottom=0, initial_head=0, convertible=("layer", [False]))
     model.assign(well_layer=("well", [0])).to_zarr(tmp_path / "m.zarr", zarr_format=version)
+    zeros = layered.seal(tmp_path / "m.zarr")
+    assert zeros == dict.fromkeys(["layer", "bottom", "initial_head", "convertible", "well_layer"], 0)
     assert heads(tmp_path / "m.zarr") == near(heads(valley()))
 
 

@@ -109,7 +109,7 @@ def test_loading_a_model_again_makes_one_twin_on_which_keys_and_results_still_se
 
 def test_other_data_is_no_twin(cluster):
     cluster.up().json()
-    STEADY["cliff"]().assign(k=2.0).to_zarr("cliff.zarr", mode="w", consolidated=False)
+    STEADY["cliff"]().assign(k=2.0).to_zarr("cliff.zarr", mode="w", write_empty_chunks=True)
     assert cluster.run("load", STORES / "cliff.zarr", "--name", "cliff").json(2)["error"]["kind"] == "conflict"
 
 

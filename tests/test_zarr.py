@@ -50,7 +50,7 @@ def imbalance(model, heads):
 
 def write(model, path, **options):
     encoding = {"k": {"chunks": (3, CHUNK, CHUNK)}} | options.pop("encoding", {})
-    model.to_zarr(path, encoding=encoding, consolidated=False, **{"write_empty_chunks": True} | options)
+    model.to_zarr(path, encoding=encoding, **{"write_empty_chunks": True} | options)
     return path
 
 

@@ -85,7 +85,7 @@ class Modeller:
 
     def _write(self, model: xr.Dataset, path: Path | None = None) -> Path:
         path = path or self._path(".zarr")
-        model.to_zarr(str(path), mode="w", consolidated=False, write_empty_chunks=True)
+        model.to_zarr(str(path), mode="w", write_empty_chunks=True)
         return path
 
     def _path(self, suffix: str) -> Path:

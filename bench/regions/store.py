@@ -66,5 +66,5 @@ def write(region: Region, path: Path, steps: int = 0, only_stresses: bool = Fals
         rest = rest.assign(convertible=("layer", region.convertible), upstream_weighting=region.upstream_weighting)
     if steps:
         rest = rest.assign_coords(time=region.step_days * np.arange(1, steps + 1)).assign(region.storage)
-    rest.to_zarr(path, mode="a", consolidated=False, write_empty_chunks=True)
+    rest.to_zarr(path, mode="a", write_empty_chunks=True)
     return sum(active_cells for _, active_cells in chunks)

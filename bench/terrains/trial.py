@@ -39,7 +39,7 @@ def judge(job: Record, aquifer: Aquifer, heads: Array | None, past: Array | None
 
 def attempt(seed: int, cells: float, ways: list[str], time_limit: float, folder: Path) -> Record:
     model, dice, store = draw(seed, cells), np.random.default_rng(seed), folder / "steady.zarr"
-    chunks: Record = {"mode": "w", "consolidated": False, "write_empty_chunks": True}
+    chunks: Record = {"mode": "w", "write_empty_chunks": True}
     model.to_zarr(store, **chunks)
     aquifer, first, outcomes = Aquifer(model), None, {}
     np.save(folder / "guess.npy", aquifer["initial_head"].astype(float).ravel())

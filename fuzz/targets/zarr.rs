@@ -4,7 +4,7 @@
 use std::{fs, path::Path};
 
 use freewheel_fuzz::{edited, evaluate};
-use freewheel_layered::{Aquifer, Window};
+use freewheel_layered::{Aquifer, Window, seal};
 use freewheel_model::{Cutting, Patch, Result};
 
 /// Each one's name, the dimension that it varies along, and its values.
@@ -62,6 +62,7 @@ fn write(folder: &Path, dimension: &str, [length, chunk]: [u64; 2], values: &[f6
 }
 
 fn assemble(store: &str) -> Result<()> {
+    seal(store)?;
     let aquifer = Aquifer::open(store)?;
     let (summary, cutting) = (aquifer.summary()?, Cutting { blocks: Some(2), ..Cutting::default() });
     let layout = summary.layout(summary.origin.clone(), Some(&aquifer.census(1)?), &cutting)?;

@@ -53,6 +53,8 @@ def opened(model: xr.Dataset | str | os.PathLike[str], scratch: Path) -> Iterato
                 labelled.variables[axis].attrs.pop("_FillValue", None)
             labelled = xr.decode_cf(labelled, decode_coords="all", decode_timedelta=False)
         except (OSError, TypeError, ValueError, zipfile.BadZipFile) as error:
+            if Path(model, "freewheel-partial.json").exists():
+                raise BadInput(f"{model} is declared to be partial; give a whole copy") from error
             raise BadInput(f"cannot read {model} as Zarr or NetCDF: {error}") from error
         # A classic file has text as arrays of letters.
         names = {name: it for name, it in labelled.variables.items() if NAMES.fullmatch(str(name))}

@@ -125,14 +125,32 @@ def solve(
         return result
 
 
-# A store has no seal by default: see `Seal` in crates/cli/src/commands/seal.rs.
-def seal(store: str | os.PathLike[str], *, check: bool = False, partial: bool = False) -> None:
+def save(dataset: xr.Dataset, store: str | os.PathLike[str], **options: Any) -> None:
+    """Writes a model, a night or a field as Zarr, and seals it. `options` are those of `Dataset.to_zarr`.
+
+    With `append_dim`, `region` or a `mode` that keeps what is there, the store must be whole before it is changed, since
+    the new seal vouches for all of it.
+    """
+    is_changed = options.get("append_dim") or options.get("region") or options.get("mode") in ("a", "a-", "r+")
+    is_absent = "://" not in os.fspath(store) and not os.path.exists(store)
+    if is_changed and not is_absent:
+        seal(store, check=True)
+    with warnings.catch_warnings():
+        warnings.filterwarnings("ignore", "Consolidated metadata is currently not part")
+        dataset.to_zarr(os.fspath(store), compute=True, **options)
+    seal(store)
+
+
+def seal(store: str | os.PathLike[str], *, check: bool = False, partial: bool = False) -> dict[str, float]:
     """Records the hash of every file of a Zarr store, so that a chunk that is later lost or changed is refused.
 
     Call it as soon as the store is written, and before it is copied. With `check`, raises `BadInput` unless every file
     is still as it was sealed. With `partial`, only declares that the chunks which this copy lacks are at other sites.
+
+    Returns the variables that have no chunk at all, such as `convertible=False`, each with the value that it is taken for.
     """
-    command.run("seal", os.fspath(store), check=check, partial=partial)
+    filled = command.run("seal", os.fspath(store), check=check, partial=partial).get("filled", [])
+    return {it["variable"]: np.nan if it["value"] is None else it["value"] for it in filled if it["is_constant"]}
 
 
 def at_wells(

@@ -351,7 +351,7 @@ class Aquifer(System):
         import xarray
 
         dataset = xarray.Dataset(variables, self.coordinates() | more)
-        dataset.to_zarr(path, consolidated=False)
+        dataset.to_zarr(path, write_empty_chunks=True)
         sealer(path)
 
     def save(self, path, sealer):
@@ -558,7 +558,9 @@ def coast(path, side=128):
     heads[:, :24] = heads[4::8, 81] = heads[4::8, 105] = heads[1::16, 104] = heads[::4, 98] = np.nan
     variables = {"top": 50.0, "bottom": ("layer", [30.0, 10.0]), "k": 10.0, "recharge": 1e-4, "convertible": False}
     places = {"y": 100.0 * np.arange(side), "x": 100.0 * np.arange(side), "layer": np.arange(2)}
-    xarray.Dataset(variables | {"fixed_head": (("y", "x", "layer"), heads)}, places).to_zarr(path, consolidated=False)
+    xarray.Dataset(variables | {"fixed_head": (("y", "x", "layer"), heads)}, places).to_zarr(
+        path, write_empty_chunks=True
+    )
 
 
 MAKERS = {"grid": grid, "flow": flow, "net": net, "maze": Maze, "aquifer": Aquifer, "gallery": gallery}

@@ -28,7 +28,7 @@ def _rewrite(users: Modellers, model: str, change: Spoil, store: Path | None = N
     store = store or Path(users.rec.fresh(".zarr"))
     dataset = xarray.load_dataset(users.saved(model), engine="zarr", consolidated=False).drop_attrs().drop_encoding()
     shutil.rmtree(store, ignore_errors=True)
-    change(dataset).to_zarr(store, consolidated=False)
+    change(dataset).to_zarr(store, write_empty_chunks=not seals)
     if seals:
         seal(store)
     return store

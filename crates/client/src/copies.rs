@@ -129,7 +129,6 @@ impl Client {
     async fn agree(&self, mut parts: Parts, sites: &BTreeSet<&str>) -> Result<Contents> {
         let sites = BTreeSet::from_iter(sites.iter().map(ToString::to_string));
         let compare = move || {
-            Inventory::check_completed(&parts)?;
             if parts.iter().any(|(site, _)| !sites.contains(site)) {
                 Inventory::compare(&parts)?;
                 parts.retain(|(site, _)| sites.contains(site));

@@ -1,4 +1,4 @@
-//! A store's files as `zarrs` reads them. If the store is sealed, no byte gets through unchecked.
+//! A store's files as `zarrs` reads them. If the store is sealed, no byte gets through unchecked. If not, no chunk may be absent.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,13 +11,15 @@ use zarrs::storage::{
     byte_range::{ByteRange, ByteRangeIterator, InvalidByteRangeError},
 };
 
-use crate::{description, invalid, location::Location, seal::Seal, variables::is_known};
+use crate::{description, invalid, location::Location, partial, seal::Seal, variables::is_known};
 
 pub(crate) struct Folder {
     pub location: Location,
     pub variables: BTreeSet<String>,
     /// By variable. Empty if the store is not sealed.
     pub seals: BTreeMap<String, Seal>,
+    /// The variables that it declares, if it is a partial copy.
+    pub declared: Option<BTreeSet<String>>,
     /// By variable and file, where there is no seal: the hash of each that was read whole, or `None` if it was absent.
     read: Mutex<BTreeMap<(String, String), Option<Hash>>>,
     /// The same for those that were read in parts, as shards are.
@@ -42,17 +44,14 @@ impl Part {
 impl Folder {
     /// If the variables are `known` from an earlier opening, the store is not listed, which an object store may do slowly.
     pub fn open(name: &str, known: Option<BTreeSet<String>>) -> Result<Self> {
-        let location = Location::open(name)?;
+        let (location, declared) = partial::open(name)?;
         let is_listed = known.is_none();
         let variables = known.map_or_else(|| variables_at(&location), Ok)?;
         let seals = Seal::of_all(&location, &variables)?;
         if is_listed {
             Seal::check_variables(&seals, &variables)?;
         }
-        if is_listed && seals.is_empty() {
-            check_consolidated(&location, &variables)?;
-        }
-        Ok(Self { location, variables, seals, read: Mutex::default(), parts: Mutex::default() })
+        Ok(Self { location, variables, seals, declared, read: Mutex::default(), parts: Mutex::default() })
     }
 
     /// By variable and file, the hash of each file that was read and that no seal covers.
@@ -75,11 +74,6 @@ impl Folder {
     pub fn description(&self, variable: &str, file: &str) -> Option<serde_json::Value> {
         let text = self.get(&StoreKey::new(format!("{variable}/{file}")).ok()?).ok()??;
         serde_json::from_slice(&text).ok().filter(serde_json::Value::is_object)
-    }
-
-    /// Whether a file that no seal covers was asked for, and was not there.
-    pub fn was_absent(&self, variable: &str, file: &str) -> bool {
-        self.read.lock().expect("no holder panics").get(&(variable.into(), file.into())) == Some(&None)
     }
 
     fn note_whole(&self, variable: &str, file: &str, hash: Option<Hash>) -> Result<()> {
@@ -111,23 +105,6 @@ pub(crate) fn variables_at(location: &Location) -> Result<BTreeSet<String>> {
     Ok(variables)
 }
 
-/// By default xarray lists a store's variables in its description, which so tells of one that was lost whole.
-fn check_consolidated(location: &Location, variables: &BTreeSet<String>) -> Result<()> {
-    for (file, list) in [("zarr.json", "/consolidated_metadata/metadata"), (".zmetadata", "/metadata")] {
-        let Some(text) = location.read(file)? else { continue };
-        let root: serde_json::Value = serde_json::from_slice(&description::as_json(&text)).unwrap_or_default();
-        let paths = root.pointer(list).and_then(|it| it.as_object()).into_iter().flat_map(|it| it.keys());
-        let mut names = paths.filter_map(|path| path.split('/').next());
-        return names.find(|name| is_known(name) && !variables.contains(*name)).map_or(Ok(()), |lost| {
-            Err(invalid!(
-                "it lists the variable {lost}, but has lost it; copy the store again or, if that is meant, run \
-                 `freewheel seal` on it"
-            ))
-        });
-    }
-    Ok(())
-}
-
 fn changed(variable: &str, file: &str) -> Error {
     invalid!("{variable}/{file} changed while it was being read")
 }
@@ -144,8 +121,13 @@ impl ReadableStorageTraits for Folder {
         let needs_all = seal.is_some() || ranges == [ByteRange::FromStart(0, None)];
         let whole = if needs_all { self.location.read(path).map_err(failure)? } else { None };
         let hash = whole.as_deref().map(Hash::of);
-        let part_size = if needs_all { None } else { self.size_key(key)? };
+        let part_size = if needs_all { None } else { self.location.size(path).map_err(failure)? };
+        let is_absent_chunk = hash.is_none() && part_size.is_none() && !description::is_description(path);
         let checked = match seal {
+            _ if is_absent_chunk && self.declared.is_some() && seal.is_none_or(|seal| seal.has(file)) => {
+                Err(partial::is_needed(variable, file))
+            }
+            None if is_absent_chunk => Err(self.lacks(variable, file)),
             Some(seal) => seal.check(variable, file, hash),
             None if variable.is_empty() || part_size.is_some() => Ok(()),
             None => self.note_whole(variable, file, hash),
@@ -175,7 +157,9 @@ impl ReadableStorageTraits for Folder {
     }
 
     fn size_key(&self, key: &StoreKey) -> Result<Option<u64>, StorageError> {
-        self.location.size(key.as_str()).map_err(failure)
+        let size = self.location.size(key.as_str()).map_err(failure)?;
+        // To `zarrs` a file with no size is an empty chunk, so its absence is judged as if it had been read.
+        if size.is_none() { Ok(self.get(key)?.map(|bytes| bytes.len() as u64)) } else { Ok(size) }
     }
 
     /// A hash is of a whole file, so `zarrs` had better ask once for all of it.

@@ -174,8 +174,6 @@ impl Intake {
         let counted = (!self.is_of_tile).then(|| self.count_points(own, &stored, layout.overlap).ok_or_else(misfit));
         let counted = counted.transpose()?;
         let first_points = counted.as_ref().unwrap_or(&self.first_points);
-        let surface = |row, column| self.column(row, column).iter().position(|&role| role != Role::Inactive);
-        store.check_recharge(&stored, step, |row, column| surface(row, column).is_some())?;
         let wells = store.wells_of(wells, layout, block, &stored, |cell| self.role(cell) != Role::Inactive)?;
 
         let (mut rhs, mut pumps, mut given) = (vec![0.0_f64; self.stored_rows], Vec::new(), [None::<Flow>; 2]);

@@ -1,8 +1,8 @@
 //! Comparing the sites' copies of a store before they are made into one model.
 //!
 //! Sealed copies are compared by their seals. Others are compared file by file, so each site's workers share the
-//! hashing of its copy. A site need not have the chunks that lie away from its blocks, but for those of `active`,
-//! though the copy that a user means must [declare](crate::partial) those that it lacks.
+//! hashing of its copy. A sealed or [partial](crate::partial) copy need not have the chunks that lie away from its site's
+//! blocks, but for those of `active`. The copy that a user means must be whole or partial.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,21 +21,12 @@ use crate::{
 pub struct Inventory {
     /// By variable and by file: the hash of each file that a copy has, and `None` for each that it needs and lacks.
     hashes: BTreeMap<String, BTreeMap<String, Option<Hash>>>,
-    /// By variable, in one part of the inventory of the copy that a user means.
-    absences: BTreeMap<String, Absences>,
-    /// By variable, in one part of each copy's: the chunks that it is declared to leave out, where no seal would miss them.
-    elsewhere: BTreeMap<String, BTreeSet<String>>,
+    /// In one part of the inventory of the copy that a user means, unless it is partial: for each variable, a file
+    /// that its seal lists and that it lacks.
+    lost: BTreeMap<String, Option<String>>,
+    is_partial: bool,
     /// Of the sealed variables: see [`Contents`].
     aliases: BTreeMap<String, Hash>,
-}
-
-/// Chunks of one variable that a copy does not have.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct Absences {
-    /// Those that it is declared to leave out.
-    left_out: BTreeSet<String>,
-    /// Another, which its seal lists.
-    lost: Option<String>,
 }
 
 /// Whether an inventory takes a seal's word for its variable.
@@ -90,9 +81,13 @@ impl Inventory {
     }
 
     /// One of some parts of the inventory of a copy, from which these tiles will be read. If it `is_meant`, it may
-    /// lack only the chunks that it declares.
+    /// lack chunks only if it is declared to be partial.
     pub fn take(path: &str, tiles: &[Tile], [part, parts]: [u32; 2], seals: Seals, is_meant: bool) -> Result<Self> {
-        let (store, mut inventory) = (Store::open(path, None)?, Self::default());
+        let store = Store::open(path, None)?;
+        let mut inventory = Self { is_partial: store.folder.declared.is_some(), ..Self::default() };
+        if part == 0 {
+            store.check_has_every_chunk()?;
+        }
         for variable in store.variables() {
             let (name, location) = (&variable.name, &store.folder.location);
             let seal = store.folder.seals.get(name);
@@ -107,25 +102,18 @@ impl Inventory {
                     files.retain(|file| sealed.contains(file) && !is_stray(file));
                 }
                 if files.len() < listed.len() {
-                    files.extend(variable.chunks(&[])?.map(|it| it.file).filter(|file| listed.contains(file)));
+                    files.extend(variable.chunks(&[])?.filter(|file| listed.contains(file)));
                 }
-                if seal.is_none() && part == 0 {
-                    inventory.elsewhere.insert(name.clone(), partial::left_out(&store.folder, name, &listed)?);
-                }
-                if is_meant && part == 0 {
-                    let left_out = partial::left_out(&store.folder, name, &listed)?;
-                    let is_lost = |file: &String| !listed.contains(file) && !left_out.contains(file) && !is_stray(file);
-                    let lost = sealed.into_iter().flatten().find(is_lost);
-                    inventory.absences.insert(name.clone(), Absences { left_out, lost });
+                if is_meant && part == 0 && !inventory.is_partial {
+                    let lost = sealed.into_iter().flatten().find(|file| !listed.contains(file) && !is_stray(file));
+                    inventory.lost.insert(name.clone(), lost);
                 }
                 // The census reads all of the mask, and a chunk that one site lacks would read there as inactive.
                 if name == "active" {
-                    files.extend(variable.chunks(&[])?.map(|it| it.file));
+                    files.extend(variable.chunks(&[])?);
                 }
                 for tile in tiles {
-                    files.extend(
-                        variable.chunks(&[("y", wide(&tile.rows)), ("x", wide(&tile.columns))])?.map(|it| it.file),
-                    );
+                    files.extend(variable.chunks(&[("y", wide(&tile.rows)), ("x", wide(&tile.columns))])?);
                 }
                 // By name and not by position, so that the parts fit even if the workers list different files.
                 let is_mine = |file: &String| {
@@ -135,6 +123,9 @@ impl Inventory {
                 for file in files.into_iter().filter(is_mine) {
                     let hash = hash_of_listed(location, name, &file, &listed)?;
                     match seal.filter(|_| seals == Seals::Checked) {
+                        Some(seal) if hash.is_none() && inventory.is_partial && seal.has(&file) => {
+                            return Err(partial::is_needed(name, &file));
+                        }
                         Some(seal) => seal.check(name, &file, hash)?,
                         None => drop(hashes.insert(file, hash)),
                     }
@@ -157,28 +148,7 @@ impl Inventory {
             .flat_map(|(_, part)| &part.hashes)
             .flat_map(|(name, files)| files.keys().map(move |file| (name, file)));
         let all = BTreeSet::from_iter(files.filter(|(_, file)| *file != SEAL_FILE)).len();
-        let mut absences = parts.iter().flat_map(|(_, part)| part.absences.values());
-        counts.values().all(|&count| count == all) && absences.all(|it| it.left_out.is_empty())
-    }
-
-    /// Refuses a partial copy that no other completes, since what it leaves out would be read as empty. A chunk that no
-    /// copy has is known to be empty only if some copy lacks it without declaring that.
-    pub fn check_completed(parts: &[(String, Self)]) -> Result<()> {
-        let is_held =
-            |(name, file)| parts.iter().any(|(_, it)| it.hashes.get(name).and_then(|it| *it.get(file)?).is_some());
-        let is_left_out_by_all = |&(name, file): &(&String, &String)| {
-            parts.iter().filter_map(|(_, it)| it.elsewhere.get(name)).all(|files| files.contains(file))
-        };
-        for (_, part) in parts {
-            let mut left_out =
-                part.elsewhere.iter().flat_map(|(name, files)| files.iter().map(move |file| (name, file)));
-            if let Some((name, _)) = left_out.clone().next().filter(|_| !left_out.clone().any(is_held)) {
-                return Err(partial::alone(name));
-            } else if let Some((name, file)) = left_out.find(is_left_out_by_all) {
-                return Err(partial::left_out_by_all(name, file));
-            }
-        }
-        Ok(())
+        counts.values().all(|&count| count == all) && parts.iter().all(|(_, part)| !part.is_partial)
     }
 
     /// What the store holds, unless the copies differ. Each part of an inventory comes with the name of its site.
@@ -221,13 +191,13 @@ impl Inventory {
 
     /// Refuses if the copy that is meant lacks a chunk which its seal or another copy has, and does not declare that.
     fn check_absences(parts: &[(String, Self)]) -> Result<()> {
-        let Some((meant, part)) = parts.iter().find(|(_, part)| !part.absences.is_empty()) else { return Ok(()) };
-        for (variable, Absences { left_out, lost }) in &part.absences {
+        let Some((meant, part)) = parts.iter().find(|(_, part)| !part.lost.is_empty()) else { return Ok(()) };
+        for (variable, lost) in &part.lost {
             let held = |is_meant: bool| {
                 let parts = parts.iter().filter(move |(site, _)| (site == meant) == is_meant);
                 parts.flat_map(|(_, part)| &part.hashes[variable]).filter_map(|(file, hash)| hash.and(Some(file)))
             };
-            let here = BTreeSet::from_iter(held(true).chain(left_out));
+            let here = BTreeSet::from_iter(held(true));
             if let Some(file) =
                 lost.as_ref().or_else(|| held(false).find(|file| !here.contains(file) && !is_stray(file)))
             {

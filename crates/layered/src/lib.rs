@@ -7,7 +7,8 @@
 //! A stored model takes the [`Stresses`] of another night or time step through each block's [`Intake`], with no need of its aquifer.
 //! The water budget comes from there too.
 //!
-//! A store may have lost a chunk, and a site's copy of it may be stale. [`seal()`] and [`Inventory`] guard against those.
+//! A store may have lost a chunk, and a site's copy of it may be stale. So it is read only if it is [sealed](seal()) or
+//! provably complete, and an [`Inventory`] compares the copies.
 //! It may also change after it was acknowledged, so whatever is made from it comes with a [`Reading`].
 //!
 //! A store lies in a folder or at an object store. So does an [`Export`], to which many processes write the heads.
@@ -22,6 +23,7 @@ mod budget;
 mod calendar;
 mod changes;
 mod chunks;
+mod completeness;
 mod decoding;
 mod description;
 mod edits;
@@ -78,7 +80,7 @@ pub use partial::declare_partial;
 pub use pulse::{Occupation, Occupied, Pulse};
 pub use reading::{FileList, Reading};
 pub use saved_heads::SavedHeads;
-pub use seal::{Sealed, check_seal, seal};
+pub use seal::{Filled, Sealed, check_seal, seal};
 pub use stresses::{Departure, Stresses};
 pub use times::Dates;
 pub use units::check_same_length;

@@ -1,68 +1,146 @@
 //! Partial copies: a site's copy of a store may leave out chunks that only other sites read.
 //!
-//! Zarr also deletes a chunk that is set to the fill value. If a user has done that to the copy which they mean, another
-//! site's old chunk must not stand in for it. Both leave the same files, so a partial copy lists what it leaves out.
+//! Zarr empties a chunk by deleting its file, so emptying one that a copy leaves out would change nothing, and another
+//! site's old chunk would be solved. A partial copy therefore keeps its descriptions under [other names](hidden), where no
+//! other program finds them. One that has a plain description again counts as whole.
 
 use std::collections::BTreeSet;
 
-use freewheel_model::{Error, Hash, Result};
-use serde::{Deserialize, Serialize};
+use freewheel_model::{Error, Result};
+use serde::Deserialize;
 
-use crate::{folder::Folder, invalid, seal::files_of, store::Store};
+use crate::{folder::variables_at, invalid, location::Location, seal::files_of, store::Store};
 
-/// In the folder of each variable that lacks some chunks. It is no part of what copies are compared by.
-pub(crate) const LEFT_OUT_FILE: &str = "freewheel-left-out.json";
+/// At the top of a partial copy. It lists the variables, as a seal or consolidated metadata would.
+const DECLARATION: &str = "freewheel-partial.json";
 
-#[derive(Serialize, Deserialize)]
-struct LeftOut {
-    /// The hash of the variable, if it is sealed.
-    seal: Option<Hash>,
-    chunks: BTreeSet<String>,
+/// The files without which Zarr opens nothing.
+const DESCRIPTIONS: [&str; 4] = ["zarr.json", ".zarray", ".zgroup", ".zmetadata"];
+const PREFIX: &str = "freewheel-partial.";
+
+/// Up to format 11 a copy was declared by this file, in the folder of each variable that lacks chunks.
+pub(crate) const EARLIER_LIST: &str = "freewheel-left-out.json";
+
+/// The path that a description has in a partial copy. Other files have their own.
+pub(crate) fn hidden(path: &str) -> Option<String> {
+    let (folder, name) = path.split_at(path.rfind('/').map_or(0, |at| at + 1));
+    DESCRIPTIONS.contains(&name).then(|| format!("{folder}{PREFIX}{name}"))
+}
+
+/// The plain name of a hidden description.
+pub(crate) fn shown(name: &str) -> Option<&str> {
+    name.strip_prefix(PREFIX).filter(|name| DESCRIPTIONS.contains(name))
+}
+
+enum Copy {
+    Whole,
+    /// With these variables.
+    Partial(BTreeSet<String>),
+    /// Declared, but with some plain descriptions: another program has written to it, or the declaration was cut short.
+    Mixed(BTreeSet<String>),
+}
+
+impl Copy {
+    fn at(location: &Location) -> Result<Self> {
+        let Some(text) = location.read(DECLARATION)? else { return Ok(Self::Whole) };
+        let variables = serde_json::from_slice(&text)
+            .map_err(|why| invalid!("its {DECLARATION} is damaged ({why}); copy the store again"))?;
+        let folders = folders(&variables);
+        let mut plain = 0;
+        for (_, found) in location.for_each(&folders, |folder| plain_descriptions(location, folder)) {
+            plain += usize::from(!found?.is_empty());
+        }
+        Ok(match plain {
+            0 => Self::Partial(variables),
+            _ if plain == folders.len() => Self::Whole,
+            _ => Self::Mixed(variables),
+        })
+    }
+}
+
+/// The start of each path at the top of a store, and in each of these variables.
+fn folders(variables: &BTreeSet<String>) -> BTreeSet<String> {
+    variables.iter().map(|name| format!("{name}/")).chain([String::new()]).collect()
+}
+
+fn plain_descriptions(location: &Location, folder: &str) -> Result<Vec<String>> {
+    let paths = DESCRIPTIONS.iter().map(|name| format!("{folder}{name}"));
+    paths.filter_map(|path| location.size(&path).map(|size| size.map(|_| path)).transpose()).collect()
+}
+
+/// A store's files, with the variables that it declares if it is a partial copy.
+pub(crate) fn open(name: &str) -> Result<(Location, Option<BTreeSet<String>>)> {
+    let location = Location::open(name)?;
+    match Copy::at(&location)? {
+        Copy::Whole => Ok((location, None)),
+        Copy::Partial(variables) => Ok((location.with_hidden_descriptions(), Some(variables))),
+        Copy::Mixed(_) => Err(invalid!(
+            "it is a partial copy, and another program has written to it; make the change in a whole copy, and copy that \
+             again. If `freewheel seal --partial` was cut short, run it again"
+        )),
+    }
 }
 
 /// Declares that every chunk which this copy now lacks was left out of it, and returns their number.
 pub fn declare_partial(path: &str) -> Result<usize> {
-    let (store, mut lists) = (Store::open(path, None)?, Vec::new());
-    let Folder { location, seals, .. } = &*store.folder;
+    let location = Location::open(path)?;
+    let variables = match Copy::at(&location)? {
+        Copy::Partial(variables) | Copy::Mixed(variables) => variables,
+        Copy::Whole => count_left_out(path).and_then(|_| variables_at(&location))?,
+    };
+    location.write(DECLARATION, serde_json::to_vec(&variables).expect("it is plain data"))?;
+    for folder in folders(&variables) {
+        let plain = plain_descriptions(&location, &folder)?;
+        for path in &plain {
+            let text = location.read(path)?.ok_or_else(|| invalid!("{path} changed while it was being read"))?;
+            location.write(&hidden(path).expect("it is a description"), text)?;
+        }
+        for path in plain.into_iter().chain([format!("{folder}{EARLIER_LIST}")]) {
+            location.remove(&path)?;
+        }
+    }
+    count_left_out(path)
+}
+
+/// Refuses a copy that lacks what every site reads.
+fn count_left_out(path: &str) -> Result<usize> {
+    let (store, mut count) = (Store::open_unproven(path)?, 0);
     for variable in store.variables() {
-        let (name, seal) = (&variable.name, seals.get(&variable.name));
-        let (held, sealed) = (files_of(location, name)?, seal.map(|seal| seal.files()));
-        // With no seal, those that are empty in every copy are listed too.
-        let is_left_out = |file: &String| !held.contains(file) && sealed.as_ref().is_none_or(|it| it.contains(file));
-        let chunks = BTreeSet::from_iter(variable.chunks(&[])?.map(|chunk| chunk.file).filter(is_left_out));
+        let (name, held) = (&variable.name, files_of(&store.folder.location, &variable.name)?);
+        let sealed = store.folder.seals.get(name).map(|seal| seal.files());
+        let left_out = variable.absent_from(&held)?.filter(|file| sealed.as_ref().is_none_or(|it| it.contains(file)));
+        let left_out = Vec::from_iter(left_out);
         let is_read_everywhere = ["active", "y", "x", "dy", "dx"].contains(&name.as_str())
             || ["y", "x"].iter().all(|axis| variable.length(axis).is_none());
-        if !is_read_everywhere {
-            lists.push((format!("{name}/{LEFT_OUT_FILE}"), LeftOut { seal: seal.map(|seal| seal.hash), chunks }));
-        } else if let Some(file) = chunks.first().filter(|_| seal.is_some()) {
+        if let Some(file) = left_out.first().filter(|_| is_read_everywhere) {
             return Err(invalid!(
-                "{name} has lost its file {file}, and even a partial copy needs all of {name}; copy it again"
+                "{name} has lost its file {file}, and even a partial copy needs all of {name}; seal the whole store, and \
+                 copy it again"
             ));
         }
+        count += left_out.len();
     }
-    for (file, list) in &lists {
-        match list.chunks.is_empty() {
-            true => location.remove(file)?,
-            false => location.write(file, serde_json::to_vec(list).expect("it is plain data"))?,
+    Ok(count)
+}
+
+/// Whether a copy still lacks the chunks that it was declared to leave out up to format 11. A seal would make them empty.
+pub(crate) fn has_earlier_declaration(location: &Location, variables: &BTreeSet<String>) -> Result<bool> {
+    #[derive(Deserialize)]
+    struct List {
+        chunks: BTreeSet<String>,
+    }
+    for variable in variables {
+        let text = location.read(&format!("{variable}/{EARLIER_LIST}"))?;
+        if let Some(List { chunks }) = text.and_then(|text| serde_json::from_slice(&text).ok())
+            && chunks.is_disjoint(&files_of(location, variable)?)
+        {
+            return Ok(true);
         }
     }
-    Ok(lists.iter().map(|(_, list)| list.chunks.len()).sum())
+    Ok(false)
 }
 
-/// The chunks of a variable that a copy with these files is declared to leave out. A declaration lapses once the copy
-/// gets one of them, or another seal, since it then tells of an earlier copy.
-pub(crate) fn left_out(folder: &Folder, variable: &str, held: &BTreeSet<String>) -> Result<BTreeSet<String>> {
-    let bytes = folder.location.read(&format!("{variable}/{LEFT_OUT_FILE}"))?;
-    let seal = folder.seals.get(variable).map(|seal| seal.hash);
-    // A damaged one declares nothing, and the refusal that follows has the cure.
-    let list = bytes.and_then(|bytes| serde_json::from_slice::<LeftOut>(&bytes).ok());
-    Ok(list
-        .filter(|list| list.seal == seal && list.chunks.is_disjoint(held))
-        .map(|list| list.chunks)
-        .unwrap_or_default())
-}
-
-/// The refusal of a copy that is meant, and lacks a file without saying so.
+/// The refusal of a sealed copy that is meant, and lacks a file without saying so.
 pub(crate) fn undeclared(site: &str, variable: &str, file: &str) -> Error {
     invalid!(
         "in the store's copy at {site}, {variable} has lost its file {file}, as happens to a chunk that is set to the fill \
@@ -71,16 +149,9 @@ pub(crate) fn undeclared(site: &str, variable: &str, file: &str) -> Error {
     )
 }
 
-pub(crate) fn alone(variable: &str) -> Error {
+pub(crate) fn is_needed(variable: &str, file: &str) -> Error {
     invalid!(
-        "a copy of the store is declared to be partial, and no copy that is read has the chunks of {variable} which it \
-         leaves out. Use a whole copy or, if this one is whole, delete its files named {LEFT_OUT_FILE}"
-    )
-}
-
-pub(crate) fn left_out_by_all(variable: &str, file: &str) -> Error {
-    invalid!(
-        "every copy of the store is declared to leave out the file {variable}/{file}, and with no seal it is not known \
-         whether that chunk is empty. Run `freewheel seal` on the whole store, and make the partial copies from that"
+        "this copy of the store is declared to be partial, and leaves out the file {variable}/{file}, which is needed \
+         here; copy the whole store over it, sealed"
     )
 }

@@ -18,7 +18,8 @@ use crate::{
     folder::{Folder, variables_at},
     invalid,
     location::Location,
-    partial::LEFT_OUT_FILE,
+    partial::{self, EARLIER_LIST},
+    store::Store,
 };
 
 pub(crate) const SEAL_FILE: &str = "freewheel-seal.json";
@@ -36,18 +37,37 @@ pub(crate) struct Seal {
 }
 
 /// What a store's seals cover.
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct Sealed {
     pub variables: usize,
     pub files: usize,
     /// The same for every true copy of the store.
     pub hash: Hash,
+    /// What a new seal vouches for without having seen it.
+    pub filled: Vec<Filled>,
+}
+
+/// A variable that lacks chunks, which are taken to hold its fill value.
+#[derive(Clone, Debug, Serialize)]
+pub struct Filled {
+    pub variable: String,
+    pub absent_chunks: usize,
+    /// Whether it has no chunk at all, as when xarray writes `convertible=False`.
+    pub is_constant: bool,
+    /// `None` if they read as missing, or as no number.
+    pub value: Option<f64>,
 }
 
 /// Seals a store as it now is, in place of any earlier seals.
 pub fn seal(store: &str) -> Result<Sealed> {
-    let location = Location::open(store)?;
+    let (location, declared) = partial::open(store)?;
     let variables = variables_at(&location)?;
+    if declared.is_some() || partial::has_earlier_declaration(&location, &variables)? {
+        return Err(invalid!(
+            "{store} is declared to be partial, and a new seal would take the chunks that it leaves out for empty; seal a \
+             whole copy, and copy that again. To declare this one anew, run `freewheel seal --partial` on it"
+        ));
+    }
     let mut seals = Vec::new();
     for variable in &variables {
         let (mut files, listed) = (BTreeMap::new(), files_of(&location, variable)?);
@@ -64,7 +84,23 @@ pub fn seal(store: &str) -> Result<Sealed> {
             location.write(file, seal.bytes())?;
         }
     }
-    Sealed::of(&Folder::open(store, None)?)
+    // Any store can be sealed, also one that is refused when it is read.
+    let filled = Store::open(store, None).and_then(|store| filled(&store)).unwrap_or_default();
+    Ok(Sealed { filled, ..Sealed::of(&Folder::open(store, None)?)? })
+}
+
+fn filled(store: &Store) -> Result<Vec<Filled>> {
+    let mut all = Vec::new();
+    for variable in store.variables() {
+        let held = store.folder.seals.get(&variable.name).map(Seal::files).unwrap_or_default();
+        let absent_chunks = variable.absent_from(&held)?.count();
+        if absent_chunks > 0 {
+            let is_constant = absent_chunks == variable.chunks(&[])?.count();
+            let value = variable.fill().filter(|value| !value.is_nan());
+            all.push(Filled { variable: variable.name.clone(), absent_chunks, is_constant, value });
+        }
+    }
+    Ok(all)
 }
 
 /// Checks every file of a store against its seals. A load checks only those that it reads.
@@ -84,7 +120,8 @@ impl Sealed {
             return Err(invalid!("{} has no sealed variables", location.name));
         }
         let files = seals.values().map(|seal| seal.files.len()).sum();
-        Ok(Self { variables: seals.len(), files, hash: Hash::of_list(seals.values().map(|seal| &seal.hash)) })
+        let hash = Hash::of_list(seals.values().map(|seal| &seal.hash));
+        Ok(Self { variables: seals.len(), files, hash, filled: Vec::new() })
     }
 }
 
@@ -141,6 +178,10 @@ impl Seal {
         self.variables.contains(variable)
     }
 
+    pub fn has(&self, file: &str) -> bool {
+        self.files.contains_key(file)
+    }
+
     pub fn files(&self) -> BTreeSet<String> {
         self.files.keys().cloned().collect()
     }
@@ -161,7 +202,7 @@ const ADVICE: &str = "copy the store again or, if the change is meant, run `free
 
 /// The paths of a variable's chunks and descriptions, within its folder.
 pub(crate) fn files_of(location: &Location, variable: &str) -> Result<BTreeSet<String>> {
-    Ok(location.files_under(variable)?.into_iter().filter(|file| file != SEAL_FILE && file != LEFT_OUT_FILE).collect())
+    Ok(location.files_under(variable)?.into_iter().filter(|file| file != SEAL_FILE && file != EARLIER_LIST).collect())
 }
 
 /// A chunk that is listed, but not found, is an error.

@@ -19,7 +19,6 @@ use zarrs::{
 
 use crate::{
     alignment::Order,
-    aquifer::perhaps_lost,
     changes::Adjustment,
     chunks::RecentChunks,
     decoding::{Decoding, Fill},
@@ -28,7 +27,7 @@ use crate::{
     folder::Folder,
     formula, invalid, memory, names, numpy_times, projection,
     unpacking::register_codecs,
-    variables::{LABELS, axes_of, is_known, is_needed_where_used},
+    variables::{LABELS, axes_of, is_known},
 };
 
 /// The limit for one chunk, even if it is a shard of which only a part is read.
@@ -76,12 +75,6 @@ pub(crate) struct Variable {
     has_lost_zeros: AtomicBool,
 }
 
-pub(crate) struct Chunk {
-    /// Its path within the variable's folder.
-    pub file: String,
-    indices: Vec<u64>,
-}
-
 /// Some of a variable's values. It is constant along any axis that it does not have.
 #[derive(Clone)]
 pub(crate) struct Field<const N: usize> {
@@ -90,8 +83,22 @@ pub(crate) struct Field<const N: usize> {
 }
 
 impl Store {
-    /// `known` are its variables, if it was opened before.
+    /// `known` are its variables, if it was opened before. If not, it must prove that it has lost none.
     pub fn open(path: &str, known: Option<BTreeSet<String>>) -> Result<Self> {
+        let is_new = known.is_none();
+        let store = Self::described(path, known)?;
+        if is_new {
+            store.folder.check_has_its_variables().map_err(|why| invalid!("cannot read {path}: {why}"))?;
+        }
+        Ok(store)
+    }
+
+    /// With whatever variables it has, for a user who is vouching for those.
+    pub fn open_unproven(path: &str) -> Result<Self> {
+        Self::described(path, None)
+    }
+
+    fn described(path: &str, known: Option<BTreeSet<String>>) -> Result<Self> {
         let unreadable = |why: &dyn std::fmt::Display| invalid!("cannot read {path} as Zarr: {why}");
         if Path::new(path).is_file() && !path.ends_with(".zip") {
             return Err(unreadable(
@@ -401,14 +408,6 @@ impl Variable {
             return Err(invalid!("{} has too many values to read at once; use smaller chunks", self.name));
         }
         let values = self.numbers(&ArraySubset::new_with_ranges(&ranges))?;
-        let folder = self.array.storage();
-        if folder.seals.is_empty()
-            && !values.is_empty()
-            && (!self.may_lack_chunks() || self.has_had_its_one_chunk()?)
-            && let Some(gap) = self.chunks(axes)?.find(|chunk| folder.was_absent(&self.name, &chunk.file))
-        {
-            return Err(perhaps_lost(&self.name, &gap));
-        }
         let mut field = Field { values, strides };
         for (axis, (name, range)) in axes.iter().enumerate() {
             let order = self.order(name);
@@ -421,40 +420,14 @@ impl Variable {
         Ok(field)
     }
 
-    /// Whether an absent chunk is read as the fill value, though no seal says that its writer left it out.
-    ///
-    /// So it is for a constant that reads as 0, and a single date, since xarray writes no chunk for `bottom=0`,
-    /// `convertible=False` or any `start_time`; for a coordinate, which must rise or fall; and where it reads as a NaN
-    /// that any cell which needs a value refuses.
-    pub fn may_lack_chunks(&self) -> bool {
-        let is_constant = self.dimensions.iter().all(|it| it == "layer")
-            || self.name.ends_with("_layer") && self.length("time").is_none();
-        let fill = Element::of_zarr(self.array.data_type()).map(|it| it.number(self.array.fill_value().as_ne_bytes()));
-        is_constant && is_known(&self.name) && fill == Some(0.0)
-            || self.is_scalar() && !is_known(&self.name) && self.name != "multiplier"
-            || self.dimensions == [self.name.as_str()]
-            || is_needed_where_used(&self.name) && fill.is_some_and(f64::is_nan)
-    }
-
-    /// A writer that leaves out the only chunk of a list of flags or whole numbers makes no folder for it.
-    fn has_had_its_one_chunk(&self) -> Result<bool> {
-        let folder = self.array.storage();
-        let is_one_list = matches!(self.array.shape(), &[length] if length <= self.chunk_values() as u64);
-        Ok(is_one_list
-            && is_known(&self.name)
-            && folder.was_absent(&self.name, "c/0")
-            && self.holds_integers()
-            && folder.location.has_folder(&format!("{}/c", self.name))?)
-    }
-
     /// All of a variable that varies along one dimension at most.
     pub fn list(&self, dimension: &str, length: u64) -> Result<Vec<f64>> {
         let field = self.read([(dimension, 0..length)])?;
         Ok((0..length as usize).map(|at| field.at([at])).collect())
     }
 
-    /// The chunks that these ranges meet, all along any other axis.
-    pub fn chunks(&self, axes: &[(&str, Range<u64>)]) -> Result<impl Iterator<Item = Chunk> + use<'_>> {
+    /// The files of the chunks that these ranges meet, all along any other axis, by their paths within its folder.
+    pub fn chunks(&self, axes: &[(&str, Range<u64>)]) -> Result<impl Iterator<Item = String> + use<'_>> {
         let within = |(dimension, &length): (&String, &u64)| match axes.iter().find(|(name, _)| name == dimension) {
             Some((_, range)) => self.order(dimension).hull(range.start.min(length)..range.end.min(length)),
             None => 0..length,
@@ -465,35 +438,22 @@ impl Variable {
             |chunks: &ArraySubset| chunks.shape().iter().fold(1, |n, &side| side.saturating_mul(n)) <= MOST_CHUNKS;
         let chunks =
             chunks.filter(are_few).ok_or_else(|| invalid!("{} has too many chunks; use larger ones", self.name))?;
-        Ok(chunks.indices().into_iter().map(|indices| {
-            let file = self.array.chunk_key(&indices).as_str()[self.name.len() + 1..].to_owned();
-            Chunk { file, indices: indices.to_vec() }
-        }))
+        let file = |indices: &[u64]| self.array.chunk_key(indices).as_str()[self.name.len() + 1..].to_owned();
+        Ok(chunks.indices().into_iter().map(move |indices| file(&indices)))
     }
 
-    /// Those of them that are absent, with no seal to say whether their writer left them out or they were lost.
-    pub fn gaps(&self, axes: &[(&str, Range<u64>)]) -> Result<impl Iterator<Item = Chunk> + use<'_>> {
-        let folder = self.array.storage();
-        let (location, is_sealed) = (&folder.location, !folder.seals.is_empty());
-        let mut present = BTreeSet::new();
-        if !is_sealed && axes.is_empty() {
-            present = location.files_under(&self.name)?;
-        } else if !is_sealed {
-            for Chunk { file, .. } in self.chunks(axes)? {
-                present.extend(location.size(&format!("{}/{file}", self.name))?.map(|_| file));
-            }
-        }
-        let chunks = (!is_sealed).then(|| self.chunks(axes)).transpose()?;
-        Ok(chunks.into_iter().flatten().filter(move |chunk| !present.contains(&chunk.file)))
+    /// Those of its chunks that are not among these files. A variable that is given by a formula has none.
+    pub fn absent_from<'a>(&'a self, held: &'a BTreeSet<String>) -> Result<impl Iterator<Item = String> + 'a> {
+        let has_chunks = self.attribute(formula::ATTRIBUTE).is_none() && !self.array.shape().contains(&0);
+        let chunks = has_chunks.then(|| self.chunks(&[])).transpose()?;
+        Ok(chunks.into_iter().flatten().filter(|file| !held.contains(file)))
     }
 
-    /// Tells whether a chunk holds a place along an axis. It holds all, if the variable is constant along it.
-    pub fn holding(&self, chunk: &Chunk, axis: &str) -> impl Fn(u32) -> bool + use<> {
-        let (order, axis) = (self.order(axis), self.dimensions.iter().position(|name| name == axis));
-        let extent = axis
-            .zip(self.array.chunk_subset(&chunk.indices).ok())
-            .map_or(0..u64::MAX, |(axis, all)| all.to_ranges()[axis].clone());
-        move |at| extent.contains(&order.place(at.into()))
+    /// What an absent chunk of a sealed store is read as, if it holds numbers.
+    pub fn fill(&self) -> Option<f64> {
+        let decoding = self.decoding().ok()?;
+        let mut values = [decoding.element.number(self.array.fill_value().as_ne_bytes())];
+        decoding.apply(&mut values).ok().map(|()| values[0])
     }
 
     pub fn chunk_values(&self) -> usize {

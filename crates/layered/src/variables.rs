@@ -56,12 +56,6 @@ pub(crate) fn is_boundary(name: &str) -> bool {
     is_of_a_system || name == "fixed_head" || name.starts_with("evapotranspiration_") && is_known(name)
 }
 
-/// Whether NaN in it is refused wherever a value would be used. In the others it means that there is none.
-pub(crate) fn is_needed_where_used(name: &str) -> bool {
-    ["top", "bottom", "k", "k_y", "k_vertical", "recharge"].contains(&name)
-        || KINDS.iter().any(|kind| kind.variables[1..].contains(&name))
-}
-
 /// Those that a job may [change](crate::Change). The others say which cells and wells there are, and what equations they have.
 pub(crate) fn changeable() -> impl Iterator<Item = &'static str> {
     let is_fixed = |name: &str| {

@@ -9,7 +9,6 @@ use freewheel_model::{
 
 use crate::{
     Aquifer,
-    aquifer::perhaps_lost,
     boreholes::Reach,
     sources::{Sources, Tap},
     store::wide,
@@ -45,9 +44,6 @@ impl Aquifer {
         let Some(rates) = self.store.get("well_rate") else { return Ok(Vec::new()) };
         let (table, time) = (self.table("well", step)?, wide(&(step..step + 1)));
         let axes = [("well", 0..table.len() as u64), ("time", time)];
-        if let Some(gap) = rates.gaps(&axes)?.next() {
-            return Err(perhaps_lost("well_rate", &gap));
-        }
         let rates = rates.read(axes)?;
         let well = |(at, borehole)| match self.place(borehole) {
             Ok((place, reach)) => Ok(Well { place, reach, rate: rates.at([at, 0]), step }),

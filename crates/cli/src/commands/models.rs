@@ -59,11 +59,9 @@ impl Load {
             _ => usual_name(path),
         };
         let name = self.name.unwrap_or(usual);
-        let warning = if let Source::Layered(model) = &source { model.summary.warning() } else { None };
         let model = client.load(&name, source, self.input.cut(), &steps.begin("storing")).await?;
         drop(steps);
         model.warning.iter().for_each(display::warn);
-        let model = Model { warning: display::joined(warning.into_iter().chain(model.warning)), ..model };
         let loaded = Loaded { model, load_s: started.elapsed().as_secs_f64() };
         output.result(&loaded, || {
             let (Model { unknowns, blocks, .. }, took) = (&loaded.model, seconds(loaded.load_s));

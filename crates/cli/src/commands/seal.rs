@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use freewheel_layered::{check_seal, declare_partial, seal};
+use freewheel_layered::{Filled, check_seal, declare_partial, seal};
 
 use super::{blocking, options::store_path};
 use crate::{
@@ -18,18 +18,15 @@ Examples:
   freewheel seal valley.zarr --check    Is this copy still whole?
   freewheel seal valley.zarr --partial  This copy leaves out chunks that only other sites read
 
-A seal vouches for the store as it is now. Seal it again after any change that you mean.")]
-// A store has no seal unless it is given one, since other programs write it. A seal gains the refusal of any lost or
-// changed chunk, and sites then compare their copies by their seals, and not file by file. It costs reading a shard
-// whole, and sealing again after each change. Seal any store that is copied, or lies at an object store. No gain in
-// time was measured (journal/sealing.md).
+A store with no seal is read only if it has consolidated metadata and every chunk.
+A seal vouches for the store as it is now: each absent chunk is taken to be empty, and is listed. Seal again after any change that you mean.")]
 pub struct Seal {
     /// The Zarr folder, or s3://BUCKET/PREFIX
     store: PathBuf,
     /// Write nothing, but check every file against the seal
     #[arg(long)]
     check: bool,
-    /// Keep the seal, if there is one, and declare that the chunks which this copy lacks are at other sites
+    /// Keep the seal, if there is one, and declare that the chunks which this copy lacks are at other sites. Only Freewheel can then open it
     #[arg(long, conflicts_with = "check")]
     partial: bool,
 }
@@ -52,8 +49,17 @@ impl Seal {
         output.result(&sealed, || {
             let (files, variables) = (many(sealed.files as u64, "file"), many(sealed.variables as u64, "variable"));
             let (store, state) = (self.store.display(), if check { "is as it was sealed" } else { "is sealed" });
-            display::done(format!("{store} {state}: {files} of {variables}, with the hash {:.16}.", sealed.hash))
+            let done = format!("{store} {state}: {files} of {variables}, with the hash {:.16}.", sealed.hash);
+            display::done(Vec::from_iter([done].into_iter().chain(sealed.filled.iter().map(in_words))).join("\n  "))
         });
         Ok(Exit::Done)
+    }
+}
+
+fn in_words(Filled { variable, absent_chunks, is_constant, value }: &Filled) -> String {
+    let value = value.map_or("missing".into(), |value| value.to_string());
+    match is_constant {
+        true => format!("{variable} has no chunk, and is taken to be {value}."),
+        false => format!("{variable} lacks {}, taken to be {value}.", many(*absent_chunks as u64, "chunk")),
     }
 }

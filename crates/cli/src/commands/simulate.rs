@@ -180,7 +180,7 @@ impl Simulate {
         let (mut exit, steps) = (Exit::Done, Steps::new("solving"));
         let prepared = client.prepare_simulation(&model, &plan).await?;
         prepared.first.warning.iter().for_each(|warning| steps.aside(|| display::warn(warning)));
-        let warnings = Vec::from_iter(model.summary.warning().into_iter().chain(prepared.first.warning.clone()));
+        let warning = prepared.first.warning.clone();
         let (mut heard, known) = (Vec::new(), RefCell::new(vec![KnownAs::Unknown; times.len().max(1)]));
         // What is written is known by its plan, which up to format 9 included its pace.
         let (mut plan, as_given) = (plan.without_pace(), plan);
@@ -250,7 +250,7 @@ impl Simulate {
             let time = times.get(step).copied();
             let date = model.summary.dates.as_ref().zip(time).map(|(dates, time)| dates.at(time));
             let name = date.clone().or(time.map(|time| format!("time {time}"))).unwrap_or("steady state".into());
-            let warning = display::joined(warnings.clone());
+            let warning = warning.clone();
             let mut state = State {
                 time,
                 date,

@@ -211,11 +211,6 @@ impl Files for Directory {
         Ok(self.list("")?.0)
     }
 
-    fn has_folder(&self, folder: &str) -> io::Result<bool> {
-        let (parent, name) = folder.rsplit_once('/').unwrap_or(("", folder));
-        Ok(self.list(parent)?.0.folders.contains(name))
-    }
-
     fn files_under(&self, folder: &str) -> io::Result<BTreeSet<String>> {
         let (mut found, mut unlisted) = (BTreeSet::new(), vec![(String::new(), false)]);
         while let Some((path, is_linked)) = unlisted.pop() {

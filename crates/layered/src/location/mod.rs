@@ -30,7 +30,7 @@ use rights::Use;
 pub(crate) use rights::without_links;
 pub use rights::{OwnersOf, Places, Rights};
 
-use crate::{Pulse, invalid};
+use crate::{Pulse, invalid, partial};
 
 /// Begins the name of each file at the top of a store that only a writer which is still at work needs.
 pub(crate) const SCAFFOLDING: &str = "freewheel-unfinished";
@@ -59,10 +59,6 @@ trait Files: Send + Sync {
     fn void_drafts(&self) -> io::Result<()>;
     fn remove(&self, file: &str) -> io::Result<()>;
     fn top(&self) -> io::Result<Listing>;
-    /// Only a file system has folders that outlast their files.
-    fn has_folder(&self, _folder: &str) -> io::Result<bool> {
-        Ok(false)
-    }
     /// The paths of all files in a folder and below it, from that folder.
     fn files_under(&self, folder: &str) -> io::Result<BTreeSet<String>>;
 }
@@ -79,6 +75,8 @@ pub(crate) struct Location {
     files: Box<dyn Files>,
     /// By the [`Rights`] with which it was opened.
     is_writable: bool,
+    /// Whether it is a [`partial`] copy, whose descriptions are read from their hidden names.
+    hides_descriptions: bool,
 }
 
 /// Whether a store's name is that of a place at an object store, and so is no path.
@@ -135,19 +133,23 @@ impl Location {
                 (directory.check_rights(path, Use::Writing).is_ok(), Box::new(directory))
             }
         };
-        Ok(Self { name: name.into(), files, is_writable })
+        Ok(Self { name: name.into(), files, is_writable, hides_descriptions: false })
+    }
+
+    pub fn with_hidden_descriptions(self) -> Self {
+        Self { hides_descriptions: true, ..self }
     }
 
     pub fn read(&self, file: &str) -> Result<Option<Bytes>> {
-        self.at(file, |files| files.read(file, None))
+        self.at_stored(file, |files, file| files.read(file, None))
     }
 
     pub fn read_part(&self, file: &str, part: Range<u64>) -> Result<Option<Bytes>> {
-        self.at(file, |files| files.read(file, Some(part)))
+        self.at_stored(file, |files, file| files.read(file, Some(part)))
     }
 
     pub fn size(&self, file: &str) -> Result<Option<u64>> {
-        self.at(file, |files| files.size(file))
+        self.at_stored(file, |files, file| files.size(file))
     }
 
     pub fn hash(&self, file: &str) -> Result<Option<Hash>> {
@@ -195,12 +197,14 @@ impl Location {
         self.files.top().map_err(|cause| Error::Io { path: self.name.as_str().into(), cause })
     }
 
-    pub fn has_folder(&self, folder: &str) -> Result<bool> {
-        self.at(folder, |files| files.has_folder(folder))
-    }
-
     pub fn files_under(&self, folder: &str) -> Result<BTreeSet<String>> {
-        self.at(folder, |files| files.files_under(folder))
+        let files = self.at(folder, |files| files.files_under(folder))?;
+        // A whole copy that was put over a partial one still has its hidden descriptions.
+        let named = |file: String| match partial::shown(&file) {
+            Some(plain) => self.hides_descriptions.then(|| plain.into()),
+            None => Some(file),
+        };
+        Ok(files.into_iter().filter_map(named).collect())
     }
 
     /// Does some reading for each of a few names. An object store is slow to answer, so there all wait at once.
@@ -211,6 +215,13 @@ impl Location {
 
     fn check_is_writable(&self) -> Result<()> {
         self.is_writable.then_some(()).ok_or_else(|| failed(self.name.as_str().into(), rights::refusal(Use::Writing)))
+    }
+
+    /// Reads a file by the name under which this copy keeps it.
+    fn at_stored<T>(&self, file: &str, read: impl FnOnce(&dyn Files, &str) -> io::Result<T>) -> Result<T> {
+        let hidden = partial::hidden(file).filter(|_| self.hides_descriptions);
+        let file = hidden.as_deref().unwrap_or(file);
+        self.at(file, |files| read(files, file))
     }
 
     /// Names come from clients and from a store's own descriptions, and none may lead elsewhere.

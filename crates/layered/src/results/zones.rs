@@ -67,6 +67,7 @@ impl Zones {
             return Err(invalid!("cannot read zones from {path}; give a .npy file or a Zarr store"));
         }
         let store = Store::open(path, None)?;
+        store.check_has_every_chunk()?;
         store.check_lengths(|dimension| dimension != "time")?;
         let name = match Vec::from_iter(store.data().filter(|name| !["dy", "dx"].contains(name)))[..] {
             _ if store.get(NAME).is_some() => NAME.to_owned(),

@@ -12,7 +12,6 @@ use serde::de::DeserializeOwned;
 
 use crate::{
     commands::{blocking, cores},
-    display,
     exit::{Failure, Result},
 };
 
@@ -158,12 +157,10 @@ pub async fn open_source(input: &Path, rhs: Option<PathBuf>, cluster: Option<&Cl
 }
 
 pub async fn open_layered(store: &Path, cluster: Option<&Client>) -> Result<Layered> {
-    let model = match cluster {
+    Ok(match cluster {
         Some(cluster) => cluster.layered(store_path(store)?).await?,
         None => Layered::here(store_path(store)?, ReadBy::Workers).await?,
-    };
-    model.summary.warning().into_iter().for_each(display::warn);
-    Ok(model)
+    })
 }
 
 /// The absolute path or the address that the workers will be told. The folder need not exist on this machine.
