@@ -32,7 +32,7 @@ def field(factor):
 
 
 def write(dataset, path, seal=False, mode="w", **options):
-    dataset.to_zarr(path, consolidated=not seal, mode=mode, **{"write_empty_chunks": not seal} | options)
+    dataset.to_zarr(path, mode=mode, **{"write_empty_chunks": not seal} | options)
     if seal:
         layered.seal(path)
     return str(path)

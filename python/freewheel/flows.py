@@ -83,7 +83,10 @@ def zones_file(zones: Zones | None, scratch: Path) -> str | None:
         return None if zones is None else os.fspath(zones)
     if isinstance(zones, xr.DataArray):
         (folder := scratch / "zones").mkdir()
-        return datasets._saved(zones.reset_coords(drop=True).to_dataset(name="zone"), folder)
+        # A single value with attributes may hold the map projection, which must be the model's.
+        labels = [name for name, it in zones.coords.items() if name not in zones.dims and (it.dims or not it.attrs)]
+        cut = [name for name in datasets.GRID if name in zones.coords and name not in zones.dims]
+        return datasets._saved(zones.drop_vars({*labels, *cut}).to_dataset(name="zone"), folder)
     try:
         np.save(path := scratch / "zones.npy", np.ma.filled(np.ma.asarray(zones, dtype=float), np.nan))
     except (TypeError, ValueError):

@@ -219,12 +219,13 @@ impl Aquifer {
 
     /// Factors are called `multiplier`, and other amounts as the variable that they are for.
     fn open_field(&self, path: &str, changed: &str, adjustment: &Adjustment) -> Result<(Store, String)> {
-        let (store, name) =
-            (Store::open(path, None)?, if adjustment.operation == Operation::Scale { "multiplier" } else { changed });
+        let (store, name) = (
+            Store::open_beside(path, &self.store.units())?,
+            if adjustment.operation == Operation::Scale { "multiplier" } else { changed },
+        );
         let variable = store.get(name).ok_or_else(|| invalid!("{path} needs a variable {name}"))?;
         variable.check_axes(axes_of(changed))?;
         store.check_lengths(|_| true)?;
-        crate::map_origin::check(&store, &crate::map_origin::all(&self.store))?;
         if adjustment.operation == Operation::Scale {
             units::check_is_a_factor(variable)?;
         }

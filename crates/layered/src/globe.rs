@@ -3,12 +3,7 @@
 use freewheel_model::{Result, StatedUnits};
 use serde_json::Value;
 
-use crate::{
-    Axis, invalid,
-    projection::{Projection, figure_in},
-    store::Store,
-    units,
-};
+use crate::{Axis, invalid, projection::Projection, store::Store, units};
 
 /// Its semi-major axis in metres, and its flattening.
 pub(crate) const WGS_84: [f64; 2] = [6_378_137.0, 1.0 / 298.257_223_563];
@@ -61,12 +56,11 @@ pub(crate) fn are_alike(one: [f64; 2], other: [f64; 2]) -> bool {
 pub(crate) fn ellipsoid(store: &Store) -> Result<Option<[f64; 2]>> {
     let map = store.projection();
     let number = |key| map?.get(key).and_then(Value::as_f64);
-    let own = ["crs_wkt", "spatial_ref"].into_iter().find_map(|key| map?.get(key)?.as_str()).map(str::to_lowercase);
     let radius = number("semi_major_axis").or(number("earth_radius"));
     // Up to format 8 the others were not read. GRS 80 is WGS 84 to a tenth of a millimetre, so such a model stays the same.
-    let other = || Projection::all(store).filter(|_| radius.is_none()).find_map(|it| it.figure());
+    let other = || Projection::all(store).filter(|_| radius.is_none()).find_map(|it| it.system.figure);
     let other = || other().filter(|&[axis, inverse]| !are_alike([axis, inverse.recip()], WGS_84));
-    let figure = own.and_then(|text| figure_in(&text)).or_else(other);
+    let figure = map.and_then(Projection::held_in).and_then(|it| it.system.figure).or_else(other);
     let in_text = |place: usize| figure.map(|it| it[place]);
     let Some(axis) = radius.or(in_text(0)) else { return Ok(None) };
     let inverse = number("inverse_flattening").or(in_text(1)).filter(|&it| it != 0.0);

@@ -7,8 +7,8 @@ use serde_json::{Map, Value};
 
 use crate::{invalid, projection::Projection, store::Store};
 
-/// The names of parameters in well-known text and in CF.
-const MERIDIANS: [&str; 8] = [
+/// The names of parameters in well-known text and in CF, as [`plain_name`] gives them.
+pub(crate) const MERIDIANS: [&str; 8] = [
     "central_meridian",
     "longitude_of_center",
     "longitude_of_origin",
@@ -20,14 +20,9 @@ const MERIDIANS: [&str; 8] = [
 ];
 const NORTHINGS: [&str; 1] = ["false_northing"];
 /// The false northing of a southern zone.
-const SOUTH: f64 = 1e7;
+pub(crate) const SOUTH: f64 = 1e7;
 /// In degrees. A meridian may have been rounded.
 const TOLERANCE: f64 = 0.1;
-
-/// `own` are the model's.
-pub(crate) fn check(store: &Store, own: &[MapOrigin]) -> Result<()> {
-    check_map_origins(&store.folder.location.name, &all(store), own)
-}
 
 /// Refuses what has this name if its origins contradict the model's `own`.
 pub fn check_map_origins(name: &str, given: &[MapOrigin], own: &[MapOrigin]) -> Result<()> {
@@ -41,14 +36,17 @@ pub fn check_map_origins(name: &str, given: &[MapOrigin], own: &[MapOrigin]) -> 
     ))
 }
 
-fn origin(meridian: f64, northing: Option<f64>) -> MapOrigin {
+pub(crate) fn plain_name(parameter: &str) -> String {
+    parameter.to_lowercase().replace(' ', "_")
+}
+
+pub(crate) fn at(meridian: f64, northing: Option<f64>) -> MapOrigin {
     MapOrigin { meridian, is_southern: northing.filter(|it| [0.0, SOUTH].contains(it)).map(|it| it == SOUTH) }
 }
 
 /// Loose attributes outlive a reprojection, so they count only where no variable holds the projection.
 pub(crate) fn all(store: &Store) -> Vec<MapOrigin> {
-    let stated =
-        |attributes| Projection::among(attributes).filter_map(|it| of_text(&it.definition)).chain(of_cf(attributes));
+    let stated = |attributes| Projection::among(attributes).filter_map(|it| it.system.origin).chain(of_cf(attributes));
     let all = store.projection().map_or_else(|| store.all_attributes().collect(), |own| vec![own]);
     all.into_iter().flat_map(stated).collect()
 }
@@ -56,29 +54,7 @@ pub(crate) fn all(store: &Store) -> Vec<MapOrigin> {
 fn of_cf(attributes: &Map<String, Value>) -> Option<MapOrigin> {
     let number = |names: &[&str]| names.iter().find_map(|name| attributes.get(*name)?.as_f64());
     let is_from_greenwich = number(&["longitude_of_prime_meridian"]).is_none_or(|it| it == 0.0);
-    Some(origin(number(&MERIDIANS).filter(|_| is_from_greenwich)?, number(&NORTHINGS)))
-}
-
-fn of_text(text: &str) -> Option<MapOrigin> {
-    if !text.contains('[') {
-        return of_proj(text);
-    }
-    let text = text.replace(' ', "_");
-    let number = |name: &&str| {
-        let (_, rest) = text.split_once(&format!("\"{name}\","))?;
-        rest.split([',', ']']).next()?.trim_matches('_').parse().ok()
-    };
-    let is_plain = text.contains("primem[\"greenwich") && !text.contains("unit[\"grad");
-    Some(origin(MERIDIANS.iter().find_map(number).filter(|_| is_plain)?, NORTHINGS.iter().find_map(number)))
-}
-
-fn of_proj(text: &str) -> Option<MapOrigin> {
-    let setting = |key| text.split_whitespace().find_map(|word| word.trim_start_matches('+').strip_prefix(key));
-    let number = |key| setting(key)?.parse::<f64>().ok();
-    match setting("proj=").filter(|_| setting("pm=").is_none())? {
-        "utm" => Some(origin(6.0 * number("zone=")? - 183.0, Some(setting("south").map_or(0.0, |_| SOUTH)))),
-        _ => Some(origin(number("lon_0=")?, number("y_0="))),
-    }
+    Some(at(number(&MERIDIANS).filter(|_| is_from_greenwich)?, number(&NORTHINGS)))
 }
 
 fn agree(origin: &MapOrigin, other: &MapOrigin) -> bool {

@@ -23,7 +23,9 @@ pub struct SavedHeads {
 impl SavedHeads {
     /// Refuses a store with other coordinates than the model's, or one that says that it is not certified.
     pub fn open(path: &str, model: &Origin) -> Result<Self> {
-        let (store, aquifer) = (Store::open(path, None)?, Aquifer::reopen_grid(model)?);
+        let aquifer = Aquifer::reopen_grid(model)?;
+        let store = Store::open_beside(path, &aquifer.store.units())?;
+        store.check_has_every_chunk()?;
         let head = store.get("head").ok_or_else(|| invalid!("{path} has no variable head"))?;
         head.check_axes(&["y", "x", "layer", "time"])?;
         for (axis, own) in [("y", &aquifer.y.centres), ("x", &aquifer.x.centres), ("layer", &aquifer.layers)] {
@@ -32,7 +34,6 @@ impl SavedHeads {
             }
         }
         store.check_lengths(|dimension| dimension != "time")?;
-        crate::map_origin::check(&store, &crate::map_origin::all(&aquifer.store))?;
         units::check_length(head, &aquifer.store)?;
         let certified =
             store.attributes.get("certified").map(|it| it.as_array().and_then(|all| all.last()).unwrap_or(it));

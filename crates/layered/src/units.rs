@@ -8,9 +8,9 @@ use freewheel_model::{Result, StatedUnit, StatedUnits};
 use crate::{
     axis::coordinate,
     calendar::DAY,
-    invalid,
+    invalid, map_origin,
     measure::{self, LENGTH, Powers, Sizes, TIME},
-    projection::{Axes, Projection},
+    projection::{Axes, Projection, System},
     store::{Store, Variable},
     times::Times,
     variables::is_known,
@@ -32,6 +32,7 @@ pub(crate) fn check(store: &Store, of_model: &StatedUnits, in_degrees: bool) -> 
     all_read(store).try_for_each(|variable| check_is_understood(variable, store, in_degrees))?;
     all_read(store).try_for_each(|variable| check_is_no_total(variable, store))?;
     check_projections(store)?;
+    check_projections_are_read(store)?;
     for [axis, other] in [["y", "x"], ["x", "y"]].into_iter().filter(|[axis, _]| is_angle(store, axis)) {
         let units = unit_of(store.require(axis)?).to_lowercase();
         if !units.contains("deg") && ["radian", "arc"].iter().any(|word| units.contains(word)) {
@@ -65,7 +66,7 @@ pub(crate) fn stated(store: &Store, of_model: &StatedUnits) -> Result<StatedUnit
             "length",
         )?,
         time: agreed(of_model.time.as_ref(), read().filter_map(time_of).chain(time), "time")?,
-        map_origins: crate::map_origin::all(store),
+        map_origins: map_origin::all(store),
         are_unrecorded: false,
     };
     match stated.time.as_ref().or(stated.length.as_ref()).filter(|_| of_model.are_unrecorded) {
@@ -214,7 +215,7 @@ pub(crate) fn length_of_axes(store: &Store) -> Option<f64> {
 }
 
 fn length_of_map(store: &Store) -> Option<StatedUnit> {
-    let unit = Projection::all(store).find_map(|map| match map.axes() {
+    let unit = Projection::all(store).find_map(|map| match map.system.axes {
         Axes::Lengths(size) => size,
         _ => None,
     });
@@ -222,11 +223,15 @@ fn length_of_map(store: &Store) -> Option<StatedUnit> {
     Some(StatedUnit { size, statement: format!("by the map projection y and x are in units of {size} m") })
 }
 
-/// An elevation that states its own unit overrules it, as an axis does. A night has the heights of its model.
-fn length_of_heights(store: &Store) -> Option<StatedUnit> {
+/// An elevation that states its own unit overrules a projection, as an axis does. A night has the heights of its model.
+fn are_heights_left_to_the_map(store: &Store) -> bool {
     let is_stated = all_read(store).any(|it| is_an_elevation(it) && length_of(it).is_some());
-    store.get("top").filter(|_| !is_stated && !store.ignores_heights)?;
-    let size = Projection::all(store).find_map(|map| map.unit_of_heights())?;
+    store.get("top").is_some() && !is_stated && !store.ignores_heights
+}
+
+fn length_of_heights(store: &Store) -> Option<StatedUnit> {
+    let size =
+        Projection::all(store).find_map(|map| map.system.heights).filter(|_| are_heights_left_to_the_map(store))?;
     Some(StatedUnit { size, statement: format!("by the map projection top and bottom are in units of {size} m") })
 }
 
@@ -240,15 +245,49 @@ fn check_projections(store: &Store) -> Result<()> {
     let has_a_length = all_read(store).any(|it| length_of(it).is_some());
     let is_in_doubt =
         |axis: &&str| is_left_to_the_map(store, axis) && (is_a_model && has_a_length || could_be_degrees(store, axis));
-    let is_settled = Projection::all(store).any(|map| map.axes() != Axes::Unknown) || is_angle(store, "y");
-    let is_unfit = |map: &Projection| map.axes() == Axes::OtherAngles || !is_settled;
+    let is_settled = Projection::all(store).any(|map| map.system.axes != Axes::Unknown) || is_angle(store, "y");
+    let is_unfit = |map: &Projection| map.system.axes == Axes::OtherAngles || !is_settled;
     match Projection::all(store).find(is_unfit).filter(|_| ["y", "x"].iter().all(is_in_doubt)) {
         Some(map) => Err(invalid!(
             "the map projection {:?} is not known to be in degrees or in lengths; give y and x the attribute units, such \
              as \"degrees\" or \"m\"",
-            map.quoted
+            map.quoted()
         )),
         None => Ok(()),
+    }
+}
+
+/// Refuses a model whose cells' sizes or whose heights depend on a part of a projection that is not understood.
+fn check_projections_are_read(store: &Store) -> Result<()> {
+    let is_stated = |has: fn(&System) -> bool| Projection::all(store).any(|map| has(&map.system));
+    for map in Projection::all(store).filter(|_| store.get("top").is_some()) {
+        let (System { has_unread_figure, has_unread_heights, .. }, quoted) = (&map.system, map.quoted());
+        if *has_unread_figure && is_angle(store, "y") && !is_stated(|it| it.figure.is_some()) {
+            return Err(invalid!(
+                "the ellipsoid of the map projection {quoted:?} is not known; give the projection as well-known text"
+            ));
+        } else if *has_unread_heights && are_heights_left_to_the_map(store) && !is_stated(|it| it.heights.is_some()) {
+            return Err(invalid!(
+                "the map projection {quoted:?} may have a unit of height that is not known; give top the attribute units, \
+                 such as \"m\""
+            ));
+        }
+    }
+    Ok(())
+}
+
+impl Store {
+    /// Opens a night, a field, zones or heads, for a model that states these units. Refuses one that is on another map.
+    pub fn open_beside(path: &str, model: &StatedUnits) -> Result<Self> {
+        let store = Self::open(path, None)?;
+        map_origin::check_map_origins(&store.folder.location.name, &map_origin::all(&store), &model.map_origins)?;
+        agreed(model.length.as_ref(), length_of_map(&store).into_iter(), "length").map(|_| store)
+    }
+
+    /// What a model's own store states. One that an earlier version loaded may state two units, and then has none.
+    pub fn units(&self) -> StatedUnits {
+        let only_origins = |_| StatedUnits { map_origins: map_origin::all(self), ..StatedUnits::default() };
+        stated(self, &StatedUnits::default()).unwrap_or_else(only_origins)
     }
 }
 
@@ -310,7 +349,7 @@ pub(crate) fn is_angle(store: &Store, name: &str) -> bool {
     let Some(axis) = store.get(name).filter(|axis| length_of(axis).is_none()) else { return false };
     let is_named_so = !axis.name.eq_ignore_ascii_case(name)
         || ["standard_name", "long_name"].into_iter().any(|key| says(axis.text(key), &["latitude", "longitude"]));
-    let is_mapped_so = || Projection::all(store).any(|map| map.axes() == Axes::Degrees);
+    let is_mapped_so = || Projection::all(store).any(|map| map.system.axes == Axes::Degrees);
     // Names and projections outlive a conversion by hand, so they count only for numbers that could be degrees.
     says(unit_of(axis), &ANGLES) || (is_named_so || is_mapped_so()) && could_be_degrees(store, name)
 }

@@ -1,6 +1,6 @@
 //! Where and when a result lies, as the coordinates and attributes that xarray and CF's conventions expect.
 
-use freewheel_model::{Grid, Legend, Origin, Result, Tile};
+use freewheel_model::{Grid, Legend, Origin, Result, StatedUnits, Tile};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
@@ -32,9 +32,7 @@ pub struct Frame {
     pub(super) widths: Option<[Vec<f64>; 2]>,
     pub(super) projection: Option<Map<String, Value>>,
     pub is_geographic: bool,
-    /// The model's unit of length, if it states one.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    metres_per_unit: Option<f64>,
+    pub(super) units: StatedUnits,
     /// What the store says now. It counts only as far as the legend vouches for it.
     stored_times: Timetable,
     /// The times that the results were solved for, if those are on record.
@@ -92,8 +90,9 @@ impl Aquifer {
         let with = |wkt| {
             Map::from_iter(name.clone().into_iter().chain([("crs_wkt", wkt)]).map(|(key, it)| (key.into(), it.into())))
         };
-        let suited = Projection::all(&self.store).filter(|it| (it.axes() == Axes::Degrees) == self.is_geographic());
-        let mut stated = suited.filter_map(|it| it.wkt).map(with);
+        let suited =
+            Projection::all(&self.store).filter(|it| (it.system.axes == Axes::Degrees) == self.is_geographic());
+        let mut stated = suited.filter_map(|it| it.system.wkt).map(with);
         stated.next().filter(|first| stated.all(|other| are_same(first, &other))).or_else(|| {
             let on_no_datum = |[axis, flattening]: [f64; 2]| {
                 let inverse = if flattening > 0.0 { flattening.recip() } else { 0.0 };
@@ -119,22 +118,10 @@ impl Frame {
         let aquifer = Aquifer::reopen_grid(origin)?;
         let (is_geographic, stored_times) = (aquifer.is_geographic(), aquifer.timetable());
         let projection = aquifer.projection();
-        // A model that an earlier version loaded may state two.
-        let stated = units::stated(&aquifer.store, &Default::default()).ok();
-        let metres_per_unit = stated.and_then(|it| Some(it.length?.size));
+        let units = aquifer.store.units();
         let Aquifer { y, x, layers, .. } = aquifer;
         let (centres, widths) = ([y.centres, x.centres], Some([y.widths, x.widths]));
-        Ok(Self {
-            layers,
-            centres,
-            widths,
-            projection,
-            is_geographic,
-            metres_per_unit,
-            stored_times,
-            own_times: None,
-            legend,
-        })
+        Ok(Self { layers, centres, widths, projection, is_geographic, units, stored_times, own_times: None, legend })
     }
 
     pub fn grid(&self) -> Grid {
@@ -210,7 +197,7 @@ impl Frame {
     pub(crate) fn attributes(&self, variable: Variable) -> Map<String, Value> {
         let mut all = attributes(json!({ "long_name": variable.long_name() }));
         all.extend(self.projection.as_ref().map(|_| ("grid_mapping".into(), PROJECTION.into())));
-        let unit = self.metres_per_unit.filter(|_| variable == Variable::Head);
+        let unit = self.units.length.as_ref().map(|it| it.size).filter(|_| variable == Variable::Head);
         all.extend(unit.map(|size| (units::OF_RESULTS.into(), size.into())));
         all
     }

@@ -66,7 +66,7 @@ impl Zones {
         } else if Path::new(path).is_file() && !path.ends_with(".zip") {
             return Err(invalid!("cannot read zones from {path}; give a .npy file or a Zarr store"));
         }
-        let store = Store::open(path, None)?;
+        let store = Store::open_beside(path, &frame.units)?;
         store.check_has_every_chunk()?;
         store.check_lengths(|dimension| dimension != "time")?;
         let name = match Vec::from_iter(store.data().filter(|name| !["dy", "dx"].contains(name)))[..] {

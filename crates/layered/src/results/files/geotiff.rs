@@ -15,6 +15,7 @@ use tiff::{
 use super::{Sheet, States};
 use crate::{
     invalid,
+    projection::System,
     results::{Frame, Variable},
 };
 
@@ -120,7 +121,8 @@ fn encode<K: TiffKind>(
         // GDAL and ArcGIS read any well-known text from a citation that begins so.
         let citation =
             format!("ESRI PE String = {}|", crs.replace(|it: char| !it.is_ascii() || "|\0".contains(it), "_"));
-        let (model, key) = match (epsg_code(crs), frame.is_geographic) {
+        let code = System::of_text(crs).code.and_then(|code| code.try_into().ok()).filter(|&code| code < USER_DEFINED);
+        let (model, key) = match (code, frame.is_geographic) {
             (Some(code), true) => (2, [GEOGRAPHIC_CRS, 0, 1, code]),
             (Some(code), false) => (1, [PROJECTED_CRS, 0, 1, code]),
             (None, _) => (USER_DEFINED, [CITATION, Tag::GeoAsciiParamsTag.to_u16(), citation.len().try_into()?, 0]),
@@ -136,13 +138,6 @@ fn encode<K: TiffKind>(
     image.write_tag(GDAL_METADATA, &descriptions(&bands)[..])?;
     image.write_tag(Tag::GdalNodata, "nan")?;
     image.finish()
-}
-
-/// The code of a whole projected or geographic system, which its well-known text ends in.
-fn epsg_code(crs: &str) -> Option<u16> {
-    let crs = crs.replace(|it: char| it.is_whitespace() || it == '"', "").to_ascii_uppercase();
-    let of_text = || Some(crs.strip_suffix("]]")?.rsplit_once("[EPSG,")?.1).filter(|_| crs.starts_with(['P', 'G']));
-    crs.strip_prefix("EPSG:").or_else(of_text)?.parse().ok().filter(|&code| code < USER_DEFINED)
 }
 
 /// As GDAL keeps them: in XML, and escaped twice. A tag holds only ASCII.
