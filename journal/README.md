@@ -129,6 +129,8 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [resting-models.md](resting-models.md) | Derived models that only archived jobs use, kept out of the orders |
 | [transient-runs.md](transient-runs.md) | Time steps as one series, with a predicted start and no pause between them |
 | [sealing.md](sealing.md) | Telling a lost chunk of Zarr from an empty one, and a stale copy from a true one |
+| [complete-stores.md](complete-stores.md) | A store is read only if it is sealed or provably complete |
+| [reading-projections.md](reading-projections.md) | Three libraries against what pyproj writes, and what is still read by hand |
 | [stated-and-absent.md](stated-and-absent.md) | Units, projections and absent chunks are understood or refused |
 | [missing-values.md](missing-values.md) | One reader decides what is missing, and refuses what tools disagree on |
 | [suspicions.md](suspicions.md) | Every lead: shown, not there, or not tried |

@@ -59,6 +59,7 @@ def test_a_flipped_night_needs_no_other_store_and_its_gaps_are_where_it_has_them
     options = dict(write_empty_chunks=False, encoding={"recharge": {"chunks": (4, 12)}})
     tonight = model.assign(recharge=(model.recharge * model.y / 500).where(model.active))
     store = write(tonight[STRESSES].isel(y=BACK), tmp_path / "night.zarr", **options)
+    layered.seal(store)
     state = layered.night(f"{tmp_path.name}-first", store, connected, rtol=1e-10)
     write(model, tmp_path / "first.zarr", seal=True)
     assert state.window().values == near(heads(tonight))

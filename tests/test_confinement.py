@@ -48,6 +48,9 @@ def with_layers_from_a_file(store, length, suffix=None):
     }
     (store / "layer/c").mkdir(parents=True)
     (store / "layer/zarr.json").write_text(json.dumps(description))
+    root = json.loads((store / "zarr.json").read_text())
+    root["consolidated_metadata"]["metadata"]["layer"] = description
+    (store / "zarr.json").write_text(json.dumps(root))
     return store / "layer/c/0"
 
 
@@ -67,6 +70,8 @@ def test_a_store_cannot_make_a_worker_read_a_file_outside_it(local, tmp_path, wa
         chunk = with_layers_from_a_file(store, length, "/.." * 20 + str(file) if way == "key" else None)
         if way == "key":
             chunk.mkdir()
+            # With no seal it would be refused for lacking that chunk, and no file would be asked for.
+            freewheel("seal", store, "--json").json()
         elif way == "linked folder":
             chunk.parent.rmdir()
             chunk.parent.symlink_to(tmp_path)
@@ -186,8 +191,9 @@ def test_a_gateways_404_is_not_an_absent_chunk(tmp_path, verbs):
         model = plain(16).assign(barrier_x=lambda it: 1e-6 + 0 * it.x * it.y)
         write(model, tmp_path / "models/model.zarr", encoding={"barrier_x": {"chunks": (8, 8)}})
         solve = ["solve", "s3://models/model.zarr", "--json", "--out", tmp_path / "heads.npy"]
-        (tmp_path / "models/model.zarr/barrier_x/c/1/1").unlink()
+        moved = (chunk := tmp_path / "models/model.zarr/barrier_x/c/1/1").rename(tmp_path / "chunk")
         assert "barrier_x lacks its chunk c/1/1" in freewheel(*solve, **store.environment).stderr
+        moved.rename(chunk)
         store.fault = lambda it: it.verb in verbs and it.key.endswith("barrier_x/c/0/1") and (404, b"page not found")
         outcome = freewheel(*solve, **store.environment)
         assert outcome.status == BAD_INPUT and "barrier_x/c/0/1" in outcome.stderr and "404" in outcome.stderr

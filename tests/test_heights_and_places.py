@@ -10,7 +10,7 @@ from local_cluster import LocalCluster
 from test_inherited_attributes import stating
 from test_stated import mapped
 
-pytestmark = pytest.mark.filterwarnings("ignore::zarr.errors.ZarrUserWarning", "ignore:the store is not sealed")
+pytestmark = pytest.mark.filterwarnings("ignore::zarr.errors.ZarrUserWarning")
 DEGREES, UTM = (40.0, -75.0, 0.001), (4.4e6, 5e5, 100.0)
 
 

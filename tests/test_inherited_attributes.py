@@ -10,7 +10,7 @@ import xarray as xr
 from freewheel import BadInput, Solver, layered, series, solve
 from valley import STRESSES, WELL, through, true_head, true_heads, valley, write
 
-pytestmark = pytest.mark.filterwarnings("ignore::xarray.SerializationWarning", "ignore:the store is not sealed")
+pytestmark = pytest.mark.filterwarnings("ignore::xarray.SerializationWarning")
 
 
 def head(model):

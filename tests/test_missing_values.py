@@ -9,7 +9,7 @@ import zarr
 from freewheel import BadInput, layered, series
 from valley import STRESSES, WELL, field, through, true_head, true_heads, valley, write
 
-pytestmark = pytest.mark.filterwarnings("ignore::xarray.SerializationWarning", "ignore:the store is not sealed")
+pytestmark = pytest.mark.filterwarnings("ignore::xarray.SerializationWarning")
 
 
 def head(model):

@@ -71,6 +71,7 @@ def test_an_array_in_fortrans_order_is_read(tmp_path):
     store = write(rainy().drop_vars("recharge"), tmp_path / "m.zarr", zarr_format=2)
     options = {"order": "F", "chunks": (6, 4), "zarr_format": 2, "attributes": {"_ARRAY_DIMENSIONS": ["y", "x"]}}
     zarr.create_array(store, name="recharge", data=rainy().recharge.values, filters=[numcodecs.Delta("<f8")], **options)
+    zarr.consolidate_metadata(store)
     assert_right(store)
 
 
@@ -205,5 +206,5 @@ def test_a_partial_copy_is_not_solved_by_itself_though_no_seal_misses_its_chunks
     (tmp_path / "west.zarr/fixed_head/c/2").unlink()
     layered.seal(store, partial=True)
     for door in layered.solve, lambda store: layered.simulate(store, connected):
-        with pytest.raises(BadInput, match="no copy that is read has the chunks of fixed_head"):
+        with pytest.raises(BadInput, match="declared to be partial"):
             door(store)

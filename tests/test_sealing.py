@@ -26,6 +26,7 @@ def test_chunks_that_the_writer_left_out_are_refused_until_the_store_is_sealed(t
     store = write(model, tmp_path / "m.zarr", encoding=CHUNKS, write_empty_chunks=False)
     with pytest.raises(BadInput, match=r"general_head lacks its chunk .* run `freewheel seal`"):
         layered.solve(store)
+    recwarn.clear()
     layered.seal(store)
     xr.testing.assert_equal(xr.open_zarr(store, consolidated=False, chunks=None), model)
     assert imbalance(model, layered.solve(store)["head"]) <= 1.001e-8 and not recwarn

@@ -18,7 +18,7 @@ from test_missing_values import head, in_degrees
 from test_national_models import bounded, dated, heads, near
 from valley import STRESSES, through, true_head, valley, write
 
-pytestmark = pytest.mark.filterwarnings("ignore::zarr.errors.ZarrUserWarning", "ignore:the store is not sealed")
+pytestmark = pytest.mark.filterwarnings("ignore::zarr.errors.ZarrUserWarning")
 
 
 def mapped(model, code, version="WKT1_GDAL", name="spatial_ref"):

@@ -61,4 +61,5 @@ def test_times_are_read_in_numpys_own_types(tmp_path, version, kind):
     store = write(dated(times).drop_vars("time"), tmp_path / "m.zarr", zarr_format=version)
     named = {"dimension_names": ["time"]} if version == 3 else {"attributes": {"_ARRAY_DIMENSIONS": ["time"]}}
     zarr.open_group(store).create_array("time", data=times, **named)
+    zarr.consolidate_metadata(store)
     assert heads(store) == after(2, 4, 6)

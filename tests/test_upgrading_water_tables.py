@@ -99,6 +99,8 @@ def test_loading_a_model_again_makes_one_twin_on_which_keys_and_results_still_se
     cluster.up().json()
     for name, model in STEADY.items():
         earlier = cluster.keys[name]
+        assert "run `freewheel seal`" in cluster.run("load", STORES / f"{name}.zarr", "--name", name).stderr
+        layered.seal(f"{name}.zarr")
         twin, again = (cluster.run("load", STORES / f"{name}.zarr", "--name", name).json() for _ in range(2))
         assert earlier["model"] != twin["id"] == again["id"] and twin["face_rule"] == "capped"
         assert cluster.run("submit", name, "--key", name).json()["id"] == earlier["id"]
@@ -128,6 +130,7 @@ def test_a_job_whose_rows_are_lost_moves_to_the_twin(cluster):
         path.unlink()
     cluster.up().json()
     wait_until(lambda: cluster.run("status", job["id"]).json()["state"] == "paused", "it to miss its rows")
+    layered.seal("island.zarr")
     twin = cluster.run("load", STORES / "island.zarr", "--name", "island").json()["id"]
     wait_until(lambda: cluster.run("status", job["id"]).json()["certified"], "it to end")
     assert cluster.run("status", job["id"]).json()["model"] == twin

@@ -1,10 +1,10 @@
 # J64 Emptying a chunk that a partial copy leaves out is not noticed
 
-Status: open
+Status: fixed
 
 Found by: a trial of what the journal and the manual had admitted.
 
-Tests: `tests/test_identity_across_sites.py::test_emptying_a_chunk_that_the_copy_leaves_out_is_noticed`
+Tests: `tests/test_identity_across_sites.py::test_emptying_a_chunk_that_the_copy_leaves_out_is_noticed`, `tests/test_partial_copies.py::test_a_write_to_a_partial_copy_fails_or_has_it_refused`
 
 **How it shows.** In a copy that is declared partial, `recharge` is set to its fill value in chunks that the copy leaves out. The other site's old chunks are solved and certified.
 
@@ -20,4 +20,6 @@ Tests: `tests/test_identity_across_sites.py::test_emptying_a_chunk_that_the_copy
 
 A file in the place of the chunk's folder makes zarr-python fail as it empties the chunk. But that serves only whole rows of chunks, and `cp -r` cannot make the copy whole again.
 
-What is left is to refuse every partial copy at the site which is asked, and the manual promises those.
+**Fix.** `seal --partial` [renames the copy's descriptions](../complete-stores.md). A write then fails, or makes a plain description, for which the copy is refused.
+
+**Cost.** xarray cannot read a partial copy either, and each earlier one must be declared again.

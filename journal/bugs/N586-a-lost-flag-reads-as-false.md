@@ -1,6 +1,6 @@
 # N586 A single flag that has lost its chunk reads as false
 
-Status: open
+Status: fixed
 
 Found by: a review of the fix of J50.
 
@@ -14,3 +14,7 @@ Tests: `tests/test_stated.py::test_a_lost_chunk_of_a_single_flag_is_refused`
 
 **A second attempt.** In Zarr 3 the chunk of a list is `c/0`, and a writer that leaves it out makes no folder `c`. So flags and whole numbers by layer or by well are now refused if that folder is there without its chunk
 (`test_a_lost_chunk_of_flags_by_layer_is_known_by_its_folder`). A list that was set to 0 in place leaves that folder too, and now needs a seal. A single value, Zarr 2 and object stores have no such folder.
+
+**Fix.** [One rule](../complete-stores.md): an unsealed store must have every chunk. Both attempts above are deleted, with the warning.
+
+**Cost.** A store with `convertible=False`, `bottom=0` or a `start_time`, as xarray writes it by default, needs its seal.

@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: an independent test of the fixes for stores.
 
-Tests: `tests/test_stated_elsewhere.py::test_constants_for_which_xarray_writes_no_chunk_are_read`, `tests/test_stated_elsewhere.py::test_a_remark_that_changes_nothing_is_taken`
+Tests: `tests/test_stated_elsewhere.py::test_constants_for_which_xarray_writes_no_chunk_are_read_once_they_are_sealed`, `tests/test_stated_elsewhere.py::test_a_remark_that_changes_nothing_is_taken`
 
 **How it showed.** xarray's default stores with `initial_head=0`, `convertible=[False, False]` or a well in layer 0 were refused, and so was `m (total head)`.
 

@@ -128,8 +128,8 @@ def solve(
 def save(dataset: xr.Dataset, store: str | os.PathLike[str], **options: Any) -> None:
     """Writes a model, a night or a field as Zarr, and seals it. `options` are those of `Dataset.to_zarr`.
 
-    With `append_dim`, `region` or a `mode` that keeps what is there, the store must be whole before it is changed, since
-    the new seal vouches for all of it.
+    With `append_dim`, `region` or a `mode` that keeps what is there, the store must match its seal before it is changed,
+    since the new seal vouches for all of it.
     """
     is_changed = options.get("append_dim") or options.get("region") or options.get("mode") in ("a", "a-", "r+")
     is_absent = "://" not in os.fspath(store) and not os.path.exists(store)
