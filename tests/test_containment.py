@@ -348,7 +348,7 @@ def claim(store, name, shape, chunk):
 
 def night(path, **options):
     model = plain(16)[["recharge", "well_x", "well_y", "well_layer", "well_rate"]]
-    model.to_zarr(path, write_empty_chunks=True, **options)
+    model.to_zarr(path, **{"write_empty_chunks": True} | options)
     return path
 
 

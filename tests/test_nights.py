@@ -31,7 +31,7 @@ def tomorrow(model):
 
 
 def write_stresses(model, path, **options):
-    model[STRESSES].to_zarr(path, write_empty_chunks=True, **options)
+    model[STRESSES].to_zarr(path, **{"write_empty_chunks": True} | options)
     return path
 
 
