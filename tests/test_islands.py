@@ -58,12 +58,13 @@ def test_every_way_of_loading_a_store_passes_its_warnings_on(connected, tmp_path
         ("one group", lambda: series.batch(island, {"one": {}}, observe=[{"unknown": 0}])),
         ("one group", lambda: layered.simulate(days, connected)),
         ("one group", lambda: connected._run("simulate", days, name="detached", detach=True)),
-        ("convertible", lambda: connected.load("lake", lake)),
-        ("convertible", lambda: freewheel.solve(lake)),
     ]:
         with pytest.warns(RuntimeWarning, match=warning) as heard:
             call()
         assert [it.filename for it in heard if warning in str(it.message)] == [__file__]
+    for call in lambda: connected.load("lake", lake), lambda: freewheel.solve(lake):
+        with pytest.raises(freewheel.BadInput, match="convertible lacks its chunk"):
+            call()
 
 
 def with_islands(convertible):

@@ -28,6 +28,7 @@ def cluster(tmp_path, monkeypatch):
 
 def test_its_nights_are_repeated_under_their_keys_and_its_twin_has_flows(cluster):
     store, earlier = STORES / "well.zarr", cluster.keys["night"]
+    cluster.run("seal", "well.zarr").json()
     assert cluster.run("submit", "well", "--stresses", store, "--key", "night").json()["id"] == earlier["id"]
     refusal = cluster.run("fetch", earlier["id"], "--flows", "--out", "flows.nc").json(BAD_INPUT)
     assert "load and solve it again" in refusal["error"]["message"]

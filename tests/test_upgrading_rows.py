@@ -34,6 +34,7 @@ def test_results_verify_and_a_model_that_is_loaded_again_gets_a_twin_with_the_sa
     for name in STEADY:
         earlier = cluster.keys[name]
         assert_is_sound(cluster, earlier["id"], "capped")
+        cluster.run("seal", f"{name}.zarr").json()
         twin = cluster.run("load", STORES / f"{name}.zarr", "--name", name).json()
         assert twin["id"] != earlier["model"] and twin["has_tiles"]
         assert cluster.run("submit", name, "--key", name).json()["id"] == earlier["id"]
