@@ -12,7 +12,7 @@ from valley import valley, write
 
 pytestmark = pytest.mark.filterwarnings("ignore::zarr.errors.ZarrUserWarning")
 
-US_FOOT, CLARKES_FOOT = 1200 / 3937, 0.3047972654
+CLARKES_FOOT = 0.3047972654
 OGC = "http://www.opengis.net/def/crs"
 
 
@@ -38,7 +38,7 @@ def on_figure(axis, inverse_flattening):
     ("name", "axis", "inverse_flattening"),
     [
         ("EPSG:4302", 20926348 * CLARKES_FOOT, 294.260676369261),
-        ("EPSG:4268", 20926631.531 * US_FOOT, 294.978697164674),
+        ("EPSG:4243", 20922931.8 * 0.304799510248147, 300.8017255433552),
         ("+proj=longlat +ellps=sphere", 6370997.0, 0.0),
         ("+proj=longlat +ellps=bessel +towgs84=1,2,3", 6377397.155, 299.1528128),
     ],

@@ -42,7 +42,9 @@ impl Folder {
         } else if has_earlier_declaration(&self.location, &self.variables).unwrap_or(false) {
             invalid!("{doubt}. An earlier version declared this copy partial; run `freewheel seal --partial` on {name}")
         } else if name.ends_with(".zip") {
-            invalid!("{doubt}. If the store is as it was written, unpack it, run `freewheel seal` on it, and zip it again")
+            invalid!(
+                "{doubt}. If the store is as it was written, unpack it, run `freewheel seal` on it, and zip it again"
+            )
         } else {
             invalid!("{doubt}. If the store is as it was written, run `freewheel seal` on {name}")
         }
