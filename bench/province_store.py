@@ -102,7 +102,7 @@ def write(province, path, months=0, only_stresses=False, as_formula=False, only_
         rest["convertible"] = (rest.layer == 0) & (province.physics == "table")
     if months:
         rest = rest.assign_coords(time=times).assign(specific_storage=SPECIFIC_STORAGE, specific_yield=SPECIFIC_YIELD)
-    rest.to_zarr(path, mode="a", write_empty_chunks=True)
+    rest.to_zarr(path, mode="a", write_empty_chunks=only_stresses)
 
 
 def write_sealed(province: Province, path: Path, months: int = 0, only_stresses: bool = False) -> None:
