@@ -282,3 +282,38 @@ def test_a_run_whose_jobs_site_has_died_ends_with_its_patience(libmf6, tmp_path)
                 assert "the run was ended by a solve on the cluster" in run.communicate(timeout=150)[1]
             finally:
                 run.kill()
+
+
+def test_two_transport_models_read_one_file_of_flows(libmf6, tmp_path):
+    def begin(folder):
+        mf6.ModflowTdis(made := mf6.MFSimulation(sim_ws=tmp_path / folder, verbosity_level=0), perioddata=[(9.0, 3, 1)])
+        return made
+
+    grid = {"nlay": 1, "nrow": 1, "ncol": 30, "delr": 10.0, "delc": 10.0, "top": 0.0, "botm": -10.0}
+    mf6.ModflowIms(made := begin("flow"))
+    mf6.ModflowGwfdis(flow := mf6.ModflowGwf(made, save_flows=True), **grid)
+    mf6.ModflowGwfic(flow)
+    mf6.ModflowGwfnpf(flow, k=10.0, save_specific_discharge=True, save_saturation=True)
+    mf6.ModflowGwfchd(flow, stress_period_data=[((0, 0, 0), 5.0), ((0, 0, 29), 0.0)])
+    saved = [("HEAD", "ALL"), ("BUDGET", "ALL")]
+    mf6.ModflowGwfoc(flow, head_filerecord="f.hds", budget_filerecord="f.cbc", saverecord=saved)
+    made.write_simulation(silent=True)
+    subprocess.run(["mf6"], cwd=tmp_path / "flow", check=True, stdout=subprocess.DEVNULL)
+
+    made = begin("solutes")
+    for name in "nitrate", "chloride":
+        model = mf6.ModflowGwt(made, modelname=name)
+        ims = mf6.ModflowIms(made, linear_acceleration="bicgstab", filename=f"{name}.ims", **TIGHT)
+        made.register_ims_package(ims, [name])
+        mf6.ModflowGwtdis(model, **grid)
+        mf6.ModflowGwtic(model, strt=0.0)
+        mf6.ModflowGwtmst(model, porosity=0.2)
+        mf6.ModflowGwtadv(model)
+        mf6.ModflowGwtssm(model)
+        mf6.ModflowGwtcnc(model, stress_period_data=[((0, 0, 1), 1.0)])
+        mf6.ModflowGwtfmi(model, packagedata=[("GWFHEAD", "../flow/f.hds"), ("GWFBUDGET", "../flow/f.cbc")])
+        mf6.ModflowGwtoc(model, concentration_filerecord=f"{name}.ucn", saverecord=[("CONCENTRATION", "ALL")])
+    made.write_simulation(silent=True)
+    if subprocess.run(["mf6"], cwd=tmp_path / "solutes", stdout=subprocess.DEVNULL).returncode:
+        pytest.skip("this MODFLOW refuses that itself, as 6.2.1 does")
+    by_both(tmp_path / "solutes")

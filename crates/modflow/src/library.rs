@@ -70,7 +70,22 @@ impl Library {
         let library = Self { path, handle };
         // Before MODFLOW has emptied the files of its last run.
         library.linear_solver()?;
+        library.allow_fortran_2018();
         Ok(library)
+    }
+
+    /// Tells GNU's runtime the options that a Fortran program does as it starts, and a library never. Without them it refuses
+    /// to open a file twice, as two transport models do with one file of flows. Intel's runtime needs none.
+    fn allow_fortran_2018(&self) {
+        // The standards that draw a warning and those that are allowed, as gfortran has them by default; not pedantic; and no
+        // backtraces, for which it would take over this process's signals.
+        const OPTIONS: [c_int; 4] = [2116, 4095, 0, 0];
+        // SAFETY: that is its type in libgfortran's manual, and it reads as many options as it is told.
+        unsafe {
+            if let Ok(set) = self.function::<unsafe extern "C" fn(c_int, *const c_int)>("_gfortran_set_options") {
+                set(OPTIONS.len() as c_int, OPTIONS.as_ptr());
+            }
+        }
     }
 
     pub fn path(&self) -> &Path {
