@@ -40,8 +40,8 @@ def solve(
 ) -> Result:
     """Solves `A x = b` on this machine's cores, and certifies the answer.
 
-    A small matrix that is already in memory is solved in this process, by a `Solver`. Any other problem, or one that
-    the `Solver` does not certify, goes to the `freewheel` command, which has more methods and uses every core.
+    A matrix that is already in memory is solved in this process, by a `Solver`, unless it is large and suits relaxation.
+    Any other problem goes to the `freewheel` command, which uses every core. If one of the two fails, the other is tried.
 
     Args:
         A: A square SciPy matrix in any format. Or the path of a SciPy, Matrix Market or PETSc file, or a gallery name
@@ -73,46 +73,69 @@ def solve(
         "norm": norm,
         "max_error": max_error,
     }
-    is_in_memory = _is_array(A) and _is_array(b) and (x0 is None or _is_array(x0))
-    if is_in_memory and all(option is None for option in (workers, blocks, cells, method)):
-        A, started = arrays.matrix(A), time.monotonic()
-        if A.nnz <= MOST_ENTRIES_IN_PROCESS or not A.diagonal().all():
-            vectors: dict[str, Any] = {"b": b, "x0": x0}
-            try:
-                return Solver(A).solve(
-                    **vectors, **tolerance, time_limit_s=time_limit_s, keep_best=keep_best, progress=progress
-                )
-            except NotCertified:
-                time_limit_s = None if time_limit_s is None else time_limit_s - (time.monotonic() - started)
-                if not A.diagonal().all() or time_limit_s is not None and time_limit_s <= 0:
-                    raise
+    started = time.monotonic()
 
-    with temporary_files() as files, Descent(progress) as descent:
-        (source, form), out = files.problem(A), files.folder / "x.npy"
-        answer = command.run(
-            "solve",
-            source,
-            rhs=files.vector("b", b),
-            x0=files.vector("x0", x0),
-            **tolerance,
-            time_limit=time_limit_s,
-            workers=workers,
-            blocks=blocks,
-            cells=files.cells(cells),
-            method=method,
-            out=out,
-            uncertified=keep_best,
-            live=descent.shown,
-            hear=descent.hear,
-            **form,
-        )
-        job = Job.from_json(answer)
-        try:
-            certificate = job.certified()
-        except NotCertified as refusal:
-            refusal.best_x = np.load(out) if out.exists() else None
+    def time_left() -> float | None:
+        return None if time_limit_s is None else time_limit_s - (time.monotonic() - started)
+
+    def by_solver(limit: float | None) -> Result:
+        vectors: dict[str, Any] = {"b": b, "x0": x0}
+        return Solver(A).solve(**vectors, **tolerance, time_limit_s=limit, keep_best=keep_best, progress=progress)
+
+    def by_command(limit: float | None) -> Result:
+        with temporary_files() as files, Descent(progress) as descent:
+            (source, form), out = files.problem(A), files.folder / "x.npy"
+            answer = command.run(
+                "solve",
+                source,
+                rhs=files.vector("b", b),
+                x0=files.vector("x0", x0),
+                **tolerance,
+                time_limit=limit,
+                workers=workers,
+                blocks=blocks,
+                cells=files.cells(cells),
+                method=method,
+                out=out,
+                uncertified=keep_best,
+                live=descent.shown,
+                hear=descent.hear,
+                **form,
+            )
+            job = Job.from_json(answer)
+            try:
+                certificate = job.certified()
+            except NotCertified as refusal:
+                refusal.best_x = np.load(out) if out.exists() else None
+                raise
+            return Result(np.load(out), certificate, job)
+
+    is_in_memory = _is_array(A) and _is_array(b) and (x0 is None or _is_array(x0))
+    if not is_in_memory or any(option is not None for option in (workers, blocks, cells, method)):
+        return by_command(time_limit_s)
+    A = arrays.matrix(A)
+    if not A.diagonal().all():
+        return by_solver(time_limit_s)
+    is_for_every_core = A.nnz > MOST_ENTRIES_IN_PROCESS and _suits_relaxation(A)
+    first, second = (by_command, by_solver) if is_for_every_core else (by_solver, by_command)
+    try:
+        return first(time_limit_s)
+    except NotCertified:
+        if (limit := time_left()) is not None and limit <= 0:
             raise
-        return Result(np.load(out), certificate, job)
+    return second(limit)
+
+
+def _suits_relaxation(A: Any) -> bool:
+    """Whether its rows, or its columns, are like a balance of flows. On any other matrix the command is slow, or fails."""
+    diagonal, ones = A.diagonal(), np.ones(A.shape[0])
+    sizes = type(A)((abs(A.data), A.indices, A.indptr), A.shape)
+
+    def suits(signed: Any, unsigned: Any) -> bool:
+        is_stable = (signed @ ones) / diagonal > -1e-6
+        return bool((is_stable & (unsigned @ ones < 3.1 * abs(diagonal))).all())
+
+    return suits(A, sizes) or suits(A.T, sizes.T)
 
 
 def _is_array(value: object) -> bool:

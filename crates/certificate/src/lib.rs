@@ -35,6 +35,7 @@ mod flows;
 mod frozen;
 mod islands;
 mod levels;
+mod long_row;
 mod norm;
 mod ownership;
 mod parts;

@@ -1,7 +1,7 @@
 //! The residual of a system that one process holds whole.
 //!
 //! There is only one copy of each value, so nothing has to be frozen or exchanged. The rows are evaluated and summed by the
-//! same code as a block's, and give the same [`Residual`].
+//! same code as a block's, and give the same [`Residual`]. Only a very long row gets a tighter bound on its rounding.
 
 use bytemuck::cast_slice;
 use freewheel_model::Hash;
@@ -10,6 +10,7 @@ use freewheel_numerics::{Csr, CsrView};
 use crate::{
     Amplification, Residual,
     equilibrated::largest_entry,
+    long_row,
     rows::{linear, underflow},
     sums::{Batch, Row, Sums},
 };
@@ -51,6 +52,10 @@ impl WholeMatrix {
             let (columns, entries) = self.rows.row(row);
             let (residual, rounding, largest_entry, at) =
                 linear(row, (columns, entries), rhs, |j| x[j as usize], underflow);
+            let products = columns.iter().zip(entries).map(|(&j, entry)| entry * x[j as usize]);
+            let is_long = columns.len() >= long_row::LONG;
+            let (residual, rounding) =
+                if is_long { long_row::residual(rhs, products, underflow) } else { (residual, rounding) };
             // A row with no diagonal is scaled by its largest entry. No bound on the error rests on that, since such a
             // matrix has no witness.
             let has_diagonal = columns[at] as usize == row && entries[at] != 0.0;

@@ -7,6 +7,7 @@
 
 mod pattern;
 mod pivoted_fill;
+mod stretching;
 mod substitution;
 
 use std::sync::Arc;
@@ -23,7 +24,7 @@ use faer::{
                 CholeskySymbolicParams, LltRef, SymbolicCholesky, SymbolicCholeskyRaw, SymmetricOrdering,
                 factorize_symbolic_cholesky,
             },
-            lu::{LuRef, NumericLu, SymbolicLu, factorize_symbolic_lu},
+            lu::{LuRef, LuSymbolicParams, NumericLu, SymbolicLu, factorize_symbolic_lu},
         },
     },
 };
@@ -67,6 +68,8 @@ pub struct Analysis {
     pub multiplications: f64,
     /// Counted when LU is first considered.
     pivoted_fill: Option<PivotedFill>,
+    /// What LU factorises in place of `pattern`, if long columns would fill that in.
+    stretched: Option<Pattern>,
     cholesky: Option<Arc<SymbolicCholesky<u32>>>,
     lu: Option<Arc<SymbolicLu<u32>>>,
 }
@@ -105,6 +108,7 @@ impl Analysis {
             fill,
             multiplications,
             pivoted_fill: None,
+            stretched: None,
             cholesky: None,
             lu: None,
         })
@@ -112,7 +116,13 @@ impl Analysis {
 
     /// `None` if there is not the memory to find it.
     pub fn pivoted_fill(&mut self) -> Option<PivotedFill> {
-        self.pivoted_fill = self.pivoted_fill.or_else(|| PivotedFill::of(self.pattern.columns()));
+        if self.pivoted_fill.is_none() {
+            let plain = PivotedFill::of(self.pattern.columns())?;
+            let stretched =
+                stretching::stretched(&self.pattern).and_then(|it| Some((PivotedFill::of(it.columns())?, it)));
+            let (fill, stretched) = stretched.filter(|(fill, _)| fill.multiplications < plain.multiplications).unzip();
+            (self.pivoted_fill, self.stretched) = (fill.or(Some(plain)), stretched);
+        }
         self.pivoted_fill
     }
 
@@ -152,14 +162,18 @@ impl Analysis {
     }
 
     fn shifted_lu(&mut self, a: Matrix, shift: f64) -> Option<Factors> {
+        self.pivoted_fill()?;
+        let pattern = self.stretched.as_ref().unwrap_or(&self.pattern);
         if self.lu.is_none() {
-            self.lu = Some(Arc::new(factorize_symbolic_lu(self.pattern.columns(), Default::default()).ok()?));
+            let params =
+                LuSymbolicParams { colamd_params: pivoted_fill::ordering(pattern.size()), ..Default::default() };
+            self.lu = Some(Arc::new(factorize_symbolic_lu(pattern.columns(), params).ok()?));
         }
         let symbolic = self.lu.clone()?;
-        let (entries, mut numeric) = (self.pattern.entries(a, 1.0, shift), Box::new(NumericLu::new()));
+        let (entries, mut numeric) = (pattern.entries(a, 1.0, shift), Box::new(NumericLu::new()));
         let needs = symbolic.factorize_numeric_lu_scratch::<f64>(Par::Seq, Default::default());
         let (matrix, mut scratch) =
-            (SparseColMatRef::new(self.pattern.columns(), &entries), MemBuffer::try_new(needs).ok()?);
+            (SparseColMatRef::new(pattern.columns(), &entries), MemBuffer::try_new(needs).ok()?);
         let stack = MemStack::new(&mut scratch);
         symbolic.factorize_numeric_lu(&mut numeric, matrix, Par::Seq, stack, Default::default()).ok()?;
         let scratch = MemBuffer::try_new(symbolic.solve_transpose_in_place_scratch::<f64>(1, Par::Seq)).ok()?;
@@ -181,13 +195,17 @@ impl Factors {
                 LltRef::new(symbolic, values).solve_in_place_with_conj(Conj::No, column, Par::Seq, stack);
             }
             Kind::Lu { symbolic, numeric } => {
-                let column = MatMut::from_column_major_slice_mut(vector, length, 1);
+                // The rows that stretching has added have a right-hand side of 0.
+                let mut padded = vector.to_vec();
+                padded.resize(symbolic.nrows(), 0.0);
+                let column = MatMut::from_column_major_slice_mut(&mut padded, symbolic.nrows(), 1);
                 LuRef::new_unchecked(symbolic, numeric).solve_transpose_in_place_with_conj(
                     Conj::No,
                     column,
                     Par::Seq,
                     stack,
                 );
+                vector.copy_from_slice(&padded[..length]);
             }
         }
     }

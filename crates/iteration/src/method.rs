@@ -95,6 +95,10 @@ impl Method {
         if is_large_flow || contracts(layout) {
             bolder.reverse();
         }
+        // Relaxation alone settles a small world only if it is a contraction, which a graph's Laplacian is not.
+        if layout.symmetric && Method::Plain.lacks_coarse_levels(layout) {
+            return vec![Method::Krylov, Method::Plain, Method::GaussSeidel];
+        }
         let nonlinear =
             grid.filter(|_| layout.nonlinear.is_some() && layout.is_water_balance()).map(|_| Method::NonlinearTiers);
         [nonlinear, grid, flow]
@@ -103,6 +107,20 @@ impl Method {
             .flatten()
             .chain([Method::Krylov, Method::GaussSeidel])
             .collect()
+    }
+
+    /// Whether it is plain relaxation of a linear small world, and may be far slower than a Krylov method. PageRank's is
+    /// not, since it corrects the one error that relaxation leaves.
+    pub fn lacks_coarse_levels(self, layout: &Layout) -> bool {
+        let is_in_ranges =
+            layout.blocks.iter().all(|it| it.tile.is_none() && it.span.end - it.span.start == it.rows.into());
+        // Nothing smaller is cut as a small world.
+        let is_small_world = layout.unknowns > 1000 && layout.overlap == 0 && !layout.has_dense_rows && is_in_ranges;
+        self == Method::Plain
+            && is_small_world
+            && layout.nonlinear.is_none()
+            && layout.damping.is_none()
+            && !layout.is_aquifer
     }
 
     /// Whether a block may sweep seldom and hold up nobody: no round waits for it, and a coarse level carries news past it.

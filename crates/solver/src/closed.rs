@@ -131,10 +131,15 @@ impl ClosedParts {
         has_let_go
     }
 
+    /// One row of each part that has no level.
+    pub fn pins(&self) -> impl Iterator<Item = usize> {
+        self.singular().filter_map(|part| part.pin)
+    }
+
     /// The values of `a` with each pin's diagonal doubled, unless there are no pins.
     pub fn pinned(&self, a: CsrView) -> Option<Vec<f64>> {
         let mut values = self.singular().next().map(|_| a.values.to_vec())?;
-        for pin in self.singular().filter_map(|part| part.pin) {
+        for pin in self.pins() {
             let diagonal =
                 (a.starts[pin] as usize..a.starts[pin + 1] as usize).find(|&at| a.columns[at] as usize == pin);
             diagonal.into_iter().for_each(|at| values[at] *= 2.0);

@@ -19,8 +19,10 @@
 //!
 //! Every solve is a `search` by conjugate residuals, around a `preconditioner` that is either a sparse factorisation or
 //! algebraic multigrid. `routes` chooses between those two, by their `prices`. What is `closed` keeps the level of its guess.
+//! A few rows that do not suit multigrid are set apart as a `border`.
 
 mod aim;
+mod border;
 mod checks;
 mod closed;
 mod outcome;

@@ -7,11 +7,12 @@
 use freewheel_direct::Factors;
 use freewheel_numerics::{CsrView, algebraic::Multigrid};
 
-use crate::{Route, prices::Price, room::SET_UP, search::Guide};
+use crate::{Route, border::Bordered, prices::Price, room::SET_UP, search::Guide};
 
 pub(crate) enum Inverse {
     Factors(Factors),
     Multigrid(Multigrid),
+    Bordered(Box<Bordered>),
 }
 
 pub(crate) struct Preconditioner {
@@ -61,7 +62,7 @@ impl Preconditioner {
     pub fn route(&self) -> Route {
         match self.inverse {
             Inverse::Factors(_) => Route::Direct,
-            Inverse::Multigrid(_) => Route::Multigrid,
+            Inverse::Multigrid(_) | Inverse::Bordered(_) => Route::Multigrid,
         }
     }
 
@@ -97,6 +98,8 @@ impl Guide for Preconditioner {
         });
         match &mut self.inverse {
             Inverse::Multigrid(multigrid) => multigrid.correct(r, z),
+            // Zeros stall the search, which then takes the other route.
+            Inverse::Bordered(bordered) => bordered.correct(r, z).unwrap_or_default(),
             Inverse::Factors(factors) => {
                 z.copy_from_slice(r);
                 factors.solve(z);

@@ -33,6 +33,13 @@ impl Price {
         Self { set_up: MULTIGRID.set_up * a.nonzeros() as f64, step: MULTIGRID.step * a.nonzeros() as f64 }
     }
 
+    /// Its set-up solves for each unknown of the border, and its step is half a solve.
+    pub fn of_bordered(a: CsrView, width: usize) -> Self {
+        const STEPS_PER_SOLVE: f64 = 12.0;
+        let Self { set_up, step } = Self::of_multigrid(a);
+        Self { set_up: set_up + width as f64 * STEPS_PER_SOLVE * step, step: STEPS_PER_SOLVE / 2.0 * step }
+    }
+
     /// `None` if the factors would be too large.
     pub fn of_factors(a: CsrView, analysis: &mut Analysis, is_cholesky: bool) -> Option<Self> {
         let (mut fill, mut multiplications) = (analysis.fill, analysis.multiplications);

@@ -7,6 +7,7 @@ use freewheel_numerics::{CsrView, algebraic::Multigrid};
 
 use crate::{
     Reason, Route,
+    border::Bordered,
     closed::entry,
     preconditioner::{Inverse, Preconditioner},
     prices::{Ledger, Price},
@@ -125,7 +126,13 @@ impl Routes {
 
     fn set_up(&mut self, route: Route, a: CsrView) -> Option<Preconditioner> {
         self.is_symmetric = is_symmetric(a);
+        let border = if route == Route::Multigrid { Bordered::border_of(a, &self.diagonal) } else { Vec::new() };
+        let bordered = (!border.is_empty()).then(|| Bordered::new(a, border)).flatten();
         let (inverse, price) = match route {
+            Route::Multigrid if let Some(bordered) = bordered => {
+                let price = Price::of_bordered(a, bordered.width());
+                (Inverse::Bordered(bordered.into()), price)
+            }
             Route::Multigrid if self.diagonal.contains(&0.0) => return None,
             Route::Multigrid if !self.is_symmetric && self.has_rows_in_mixed_units(a) => {
                 return self.noting_lack(Preconditioner::by_equilibrated_multigrid(a, &self.diagonal));

@@ -141,7 +141,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
 
     pub fn observe(&mut self, live: Live) {
         self.live = live;
-        if self.stage.method.lets_blocks_rest() && self.layout.nonlinear.is_none() {
+        if (self.stage.method.lets_blocks_rest() || self.has_a_second_choice()) && self.layout.nonlinear.is_none() {
             self.pace.observe(live, self.target().norm, self.has_a_second_choice());
         } else if self.must_make_headway() {
             self.pace.observe_nonlinear(live, self.target().norm);
@@ -233,9 +233,14 @@ impl<V: Copy + PartialEq> Strategy<V> {
         methods_after(self.stage.method, &self.ladder)
     }
 
-    /// The grid's multigrid can miss what the algebraic one sees. Every other step down is to a slower method.
+    /// The grid's multigrid can miss what the algebraic one sees, and relaxation what a Krylov method does. Every other step
+    /// down is to a slower method.
     fn has_a_second_choice(&self) -> bool {
-        self.stage.method == Method::GridTiers && self.methods_left().first() == Some(&Method::Tiers)
+        match (self.stage.method, self.methods_left().first()) {
+            (Method::GridTiers, Some(Method::Tiers)) => true,
+            (method, Some(Method::Krylov)) => method.lacks_coarse_levels(&self.layout),
+            _ => false,
+        }
     }
 
     /// Whether the run is of the nonlinear tiers, and something else could be tried.
