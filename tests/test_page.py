@@ -1,10 +1,10 @@
 """The live page, in a real browser, on a real cluster."""
 
 import pytest
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
+from browser import opened
 from flow_models import national
-from lab.build import tool
 from local_cluster import LocalCluster
 
 COLOURS = """canvas => {
@@ -26,16 +26,8 @@ def cluster(tmp_path_factory):
 
 @pytest.fixture
 def page(cluster):
-    """Fails the test if a script throws, or if anything is asked of another server."""
-    assert tool("chromium"), "Chromium is missing, and cannot be installed"
-    with sync_playwright() as playwright:
-        browser = playwright.chromium.launch(executable_path=tool("chromium"), args=["--no-proxy-server"])
-        page, errors, urls = browser.new_page(ignore_https_errors=True), [], []
-        page.on("pageerror", lambda error: errors.append(error))
-        page.on("request", lambda request: urls.append(request.url))
-        expect.set_options(timeout=60_000)
+    with opened(cluster) as page:
         yield page
-    assert not errors and all(url.startswith(tuple(cluster.apis)) for url in urls)
 
 
 def test_nothing_is_shown_without_the_token(cluster, page):

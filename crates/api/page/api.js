@@ -8,10 +8,14 @@ export class Refusal extends Error {
 }
 
 export const keepToken = (token) => sessionStorage.setItem("token", token.trim());
+export const hasToken = () => sessionStorage.getItem("token") !== null;
 export const sleep = (ms) => new Promise((wake) => setTimeout(wake, ms));
 
 async function call(path, signal, method) {
-  const headers = { Authorization: `Bearer ${sessionStorage.getItem("token")}` };
+  const token = sessionStorage.getItem("token") ?? "";
+  // A browser refuses to send other characters, with the same error as for a server that is down.
+  if (!/^[!-~]+$/.test(token)) throw new Refusal({ kind: "unauthorized", message: "this is no token" });
+  const headers = { Authorization: `Bearer ${token}` };
   const response = await fetch(`/v1/${path}`, { headers, signal, method });
   if (!response.ok) throw new Refusal((await response.json()).error);
   return response;

@@ -35,8 +35,9 @@ export class BlockMap {
     byId("shade").onchange = () => this.paint();
   }
 
-  hear(workers) {
-    this.live = [];
+  /** `foremost` is the job that the workers report on in place of this one. */
+  hear(workers, foremost) {
+    [this.live, this.foremost] = [[], foremost];
     for (const { machine, progress } of workers) for (const block of progress) this.live[block.block] = { ...block, machine };
     this.paint();
   }
@@ -93,7 +94,10 @@ export class BlockMap {
       swatch.style.background = of(site);
       return [swatch, name];
     }));
-    this.frame.setCaption(byId("shade").value === "site" ? "Where each block is stored." : "By site. Blocks have live figures only while their job runs.");
+    const why = this.foremost && this.job?.state === "running"
+      ? `This job is running, but blocks have live figures for one job at a time, now job ${this.foremost}.`
+      : "Blocks have live figures only while their job runs.";
+    this.frame.setCaption(byId("shade").value === "site" ? "Where each block is stored." : `By site. ${why}`);
     return (id) => of(this.layout.blocks[id].site);
   }
 }

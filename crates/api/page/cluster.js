@@ -3,6 +3,7 @@
 import { byId, count, duration, faint, html, many, show, svg } from "./dom.js";
 
 const RATES_KEPT = 60;
+const MOST_WORKERS_NAMED = 8;
 
 /** For each link, its last count of bytes and its recent rates. */
 const meters = new Map();
@@ -18,29 +19,33 @@ export function showCluster({ sites, workers, links, coordinator, coordinator_ma
   show(byId("links"), links.length ? html("table", {}, heading, links.map(linkRow)) : faint("No site is talking to another."));
 }
 
-function ailment({ alive, set_aside, trouble, detours }) {
+export function ailment({ alive, set_aside, trouble, detours }) {
   if (!alive) return "silent";
   if (set_aside) return `set aside, since ${set_aside}`;
   return trouble ?? (detours.length ? `reaches ${detours[0]} only by a detour` : null);
 }
 
 function siteRow(site, workers, fastest, widest) {
-  const troubled = workers.find(ailment);
+  const troubled = workers.filter(ailment).map((worker) => `${worker.machine}: ${ailment(worker)}`);
+  if (troubled.length > MOST_WORKERS_NAMED) troubled.splice(MOST_WORKERS_NAMED, Infinity, `and ${count(troubled.length - MOST_WORKERS_NAMED)} more`);
+  const alive = workers.filter((worker) => worker.alive).length;
+  const size = alive < workers.length ? `${count(alive)} of ${many(workers.length, "worker")} alive`
+    : site.reachable ? `${many(site.workers, "worker")} on ${many(site.machines, "machine")}` : "";
   const [mood, condition] =
     !site.reachable ? ["bad", "out of reach"]
-    : troubled ? ["bad", `${troubled.machine}: ${ailment(troubled)}`]
+    : troubled.length ? ["bad", troubled.join("; ")]
     : site.machines < 2 ? ["warn", "needs a second machine"]
     : site.short_of_copies ? ["warn", `${many(site.short_of_copies, "blob")} short of a copy`]
     : ["good", "every copy in place"];
   const bar = (worker, at) => {
-    const height = Math.max(worker.speed / fastest, 0.04);
+    const height = Math.max(worker.speed / fastest || 0, 0.04);
     const state = ailment(worker) ?? (worker.draining ? "draining" : many(worker.blocks.length, "block"));
     const mood = ailment(worker) ? "bad" : worker.draining && "warn";
     return svg("rect", { class: mood, x: at, y: 1 - height, width: widest > 100 ? 1.5 : 0.85, height },
       svg("title", {}, `${worker.machine} (${worker.id}): ${Math.round(100 * height)}% of the fastest, ${state}, ${count(worker.sweeps)} sweeps`));
   };
   return html("div", { class: "site" },
-    html("div", {}, html("b", {}, site.name), faint(`${many(site.workers, "worker")} on ${many(site.machines, "machine")}`), html("p", { class: mood }, condition)),
+    html("div", {}, html("b", {}, site.name), faint(size), html("p", { class: mood }, condition)),
     svg("svg", { viewBox: `0 0 ${widest} 1`, preserveAspectRatio: "none" }, workers.toSorted((a, b) => b.alive - a.alive || b.speed - a.speed).map(bar)));
 }
 
