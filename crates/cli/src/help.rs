@@ -10,7 +10,7 @@ const GROUPS: [(&str, &str); 6] = [
     ("Prepare a model", "inspect import seal gallery"),
     ("Run jobs on a cluster", "load submit status watch page models jobs batches simulations cancel delete"),
     ("Read results", "fetch heads budget shortfall verify"),
-    ("Start a cluster", "cluster authority etcd worker gateway guest token"),
+    ("Start a cluster", "cluster authority etcd worker init gateway guest token"),
     ("Maintain a cluster", "doctor workers drain forget rebalance upgrade backup restore"),
 ];
 
