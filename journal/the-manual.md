@@ -12,6 +12,9 @@ Tables that repeated `--help`, the docstrings or `openapi.json` gave way to gene
 
 Counted without code blocks, tables' rules and links' targets, the rewritten pages went from 33,500 words to 23,000. The old text was already terse, so most of that came from moving and from dropping reasons, and little from wording.
 
+**The mark of 32,000 words was missed.** By `wc -w`, which gave 56,000 before, `docs/` has 44,800. Of those, over 16,000 are in seven pages that were not rewritten, since their subjects were changing: the architecture, guarantees, promises, figures, stores, free levels and one solution.
+Cutting the rest further would drop limits and formats that still hold.
+
 ## The site
 
 | Option | Verdict |
