@@ -159,3 +159,32 @@ fn blocks_under_middle_blocks_begin_while_their_top_is_away() {
     let outcome = rehearsal.solve(1e-7, 1.7);
     assert!(outcome.residual <= 1e-7, "{outcome:?}");
 }
+
+/// A plain with a deep hollow of this radius in its bedrock, round this row and column. Its well asks a thousandth more than the rain that gets there.
+fn overdrawn_hollow(centre: f64, radius: f64) -> Store {
+    let far = move |y: f64, x: f64| (y - centre).hypot(x - centre) / radius;
+    let bottom =
+        |far: f64| if far < 1.0 { 20.0 - 400.0 * (1.0 - far).powi(2) } else { 20.0 - (80.0 * (far - 1.0)).min(60.0) };
+    let rain = |y: f64, x: f64| if far(y, x) < 0.9 { 2e-2 } else { 0.0 };
+    let supply: f64 = (0..128 * 128).map(|it| 1e4 * rain(f64::from(it / 128), f64::from(it % 128))).sum();
+    Store::new(128, 1)
+        .with("top", &[], |_| 60.0)
+        .with("bottom", PLAN, |[y, x, _]| bottom(far(y, x)))
+        .with("drain_elevation", CELLS, |[y, x, _]| {
+            only_if(far(y, x) > 1.5 && (far(y, x) < 1.75 || x % 20.0 == 0.0), 0.0)
+        })
+        .with("drain_conductance", &[], |_| 1e4)
+        .with("k", &[], |_| 15.0)
+        .with("convertible", &[], |_| 1.0)
+        .with("upstream_weighting", &[], |_| 1.0)
+        .with("recharge", PLAN, |[y, x, _]| if far(y, x) > 1.2 { 2e-4 } else { rain(y, x) })
+        .with("well_y", &["well"], |_| 100.0 * centre)
+        .with("well_x", &["well"], |_| 100.0 * centre)
+        .with("well_layer", &["well"], |_| 0.0)
+        .with("well_rate", &["well"], |_| -1.001 * supply)
+}
+
+#[test]
+fn a_well_that_asks_slightly_too_much_empties_its_hollow() {
+    assert_solved_within(45.0, &overdrawn_hollow(30.0, 8.0), &[1, 4]);
+}

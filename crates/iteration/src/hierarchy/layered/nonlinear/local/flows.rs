@@ -39,6 +39,13 @@ impl Flows {
         self.grounds.resize(rows.len(), 0.0);
     }
 
+    /// Gives the heads back.
+    pub fn write(&self, x: &mut [f64]) {
+        for i in self.excerpt.free_rows.clone().filter(|&i| self.heads[i].is_finite()) {
+            x[self.excerpt.rows[i].slot as usize] = self.heads[i];
+        }
+    }
+
     /// Finds every flow, and returns the sum of the sizes of the residuals.
     pub fn evaluate(&mut self) -> f64 {
         let (rows, mut sum) = (self.excerpt.free_rows.clone(), 0.0);
@@ -72,6 +79,12 @@ impl Flows {
     #[inline]
     pub fn imbalance(&self, column: usize) -> f64 {
         self.residuals[self.excerpt.columns[column].rows()].iter().map(|residual| residual.abs()).sum()
+    }
+
+    /// The most that any one cell loses to anything but other cells.
+    pub fn largest_loss(&self) -> f64 {
+        let loss = |i: usize| -self.excerpt.gain(&self.excerpt.rows[i], self.heads[i]).0;
+        self.excerpt.free_rows.clone().map(loss).fold(f64::MIN_POSITIVE, f64::max)
     }
 
     /// By how much a cell's losses grow as it rises, but for those to the cells above and below.

@@ -1,0 +1,141 @@
+//! The true derivatives of an excerpt, which need not be symmetric and may be all but singular, with their incomplete factors.
+//!
+//! They serve for one step, so the set-up must be cheap. Everything is in double precision: a stack of dry cells is tied within
+//! itself 1e12 times as hard as to anything else.
+
+use super::{bodies::Level, flows::Flows};
+
+/// This part of the fill that a factorisation drops is taken off the pivots, so that it conserves water better (Gustafsson, 1978).
+/// With more it is a poor smoother for the coarse levels.
+const COMPENSATION: f64 = 0.5;
+
+/// A row's links to those before it, or to those after it: in its column, along x and along y.
+#[derive(Clone, Copy, Default)]
+struct Links {
+    pulls: [f64; 3],
+    others: [u32; 2],
+}
+
+/// The first row is nobody's, and stands for the rim too. The factors' entries are the matrix's own, but for their pivots.
+#[derive(Default)]
+pub(super) struct Factors {
+    before: Vec<Links>,
+    after: Vec<Links>,
+    diagonal: Vec<f64>,
+    /// The sum of each column, found with no subtraction, and the part of that which is no derivative.
+    grounds: Vec<f64>,
+    pub holds: Vec<f64>,
+    /// For each row, the sum of the entries that later rows have for it.
+    later: Vec<f64>,
+    inverse_pivots: Vec<f64>,
+}
+
+impl Factors {
+    /// A pond that has yet to reach its outlet would rise without limit. So each row is held by its residual over the `radius`, which
+    /// bounds the step by about that, and vanishes at the answer. Returns the imbalance that rounding alone would leave.
+    pub fn take(&mut self, flows: &Flows, radius: f64) -> f64 {
+        let (Self { before, after, diagonal, grounds, holds, later, inverse_pivots }, end) =
+            (self, flows.excerpt.free_rows.end);
+        [&mut *before, after].into_iter().for_each(|links| links.resize(end, Links::default()));
+        [&mut *diagonal, grounds, holds, later, inverse_pivots].into_iter().for_each(|it| it.resize(end, 0.0));
+        let (mut rounding, per_radius) = (0.0, radius.recip());
+        for i in 1..end {
+            let (faces, beside) = (&flows.faces, flows.excerpt.beside[i]);
+            let [north, west, east, south] = beside.map(|it| if (it as usize) < end { it } else { 0 });
+            let of = |other: u32, pull: f64| if other == 0 { 0.0 } else { pull };
+            let [to_north, to_west] = [faces[beside[0] as usize][1].pulls, faces[beside[1] as usize][0].pulls];
+            let ([to_east, to_south], [above, below]) =
+                (faces[i].map(|it| it.pulls), [i - 1, i].map(|it| flows.below(it)));
+            before[i] = Links { pulls: [above, of(west, to_west[0]), of(north, to_north[0])], others: [west, north] };
+            after[i] = Links { pulls: [below, of(east, to_east[1]), of(south, to_south[1])], others: [east, south] };
+            later[i] = below + of(east, to_east[0]) + of(south, to_south[0]);
+            let sides = [(north, to_north[1]), (west, to_west[1]), (east, to_east[0]), (south, to_south[0])];
+            let to_rim: f64 = sides.into_iter().map(|(other, pull)| pull - of(other, pull)).sum();
+            let slope = flows.sideways_slope(i) + (above + below);
+            rounding += slope * flows.height(i);
+            holds[i] = flows.residuals[i].abs() * per_radius;
+            (diagonal[i], grounds[i]) = (slope + holds[i], flows.grounds[i] + to_rim + holds[i]);
+        }
+        f64::EPSILON / 4.0 * rounding
+    }
+
+    /// It must then be [factored](Self::factor) again.
+    pub fn add_ground(&mut self, i: usize, ground: f64) {
+        (self.diagonal[i], self.grounds[i]) = (self.diagonal[i] + ground, self.grounds[i] + ground);
+    }
+
+    pub fn factor(&mut self) {
+        let Self { before, after, diagonal, later, inverse_pivots, .. } = self;
+        for i in 1..diagonal.len() {
+            let eliminated = |k: usize, j: usize| {
+                let pull = before[i].pulls[k];
+                (pull + COMPENSATION * (later[j] - pull)) * after[j].pulls[k] * inverse_pivots[j]
+            };
+            let [west, north] = before[i].others.map(|it| it as usize);
+            let pivot = diagonal[i] - eliminated(2, north) - eliminated(1, west) - eliminated(0, i - 1);
+            inverse_pivots[i] = pivot.max(f64::EPSILON * diagonal[i]).recip();
+        }
+    }
+
+    /// The other rows that gain as one rises, and by how much.
+    #[inline(always)]
+    fn column(&self, i: usize) -> impl Iterator<Item = (u32, f64)> {
+        let ([west, north], [east, south]) = (self.before[i].others, self.after[i].others);
+        let earlier = |j: u32, k: usize| (j, self.after[j as usize].pulls[k]);
+        let later = |j: u32, k: usize| (j, self.before[j as usize].pulls[k]);
+        let [above, below] = [(i as u32 - 1, self.before[i].pulls[0]), (i as u32 + 1, self.after[i].pulls[0])];
+        [earlier(north, 2), earlier(west, 1), above, below, later(east, 1), later(south, 2)]
+            .into_iter()
+            .filter(|it| it.1 > 0.0)
+    }
+
+    /// Solves one row. Adds to `x`, and keeps `r` true.
+    pub fn relax(&self, i: usize, x: &mut [f64], r: &mut [f64]) {
+        let rise = std::mem::take(&mut r[i]) / self.diagonal[i];
+        x[i] += rise;
+        self.column(i).for_each(|(j, pull)| r[j as usize] += pull * rise);
+    }
+
+    pub fn coarsened(&self) -> Level {
+        let mut level = Level::with_capacity(self.diagonal.len());
+        level.add_cell(1.0, [].into_iter());
+        (1..self.diagonal.len()).for_each(|i| level.add_cell(self.grounds[i], self.column(i)));
+        level.coarsen();
+        level
+    }
+
+    /// One row of `A x`.
+    #[inline(always)]
+    pub fn product(&self, i: usize, x: impl Fn(usize) -> f64) -> f64 {
+        let pulled = |Links { pulls, others }: &Links, next: usize| {
+            pulls[0] * x(next) + pulls[1] * x(others[0] as usize) + pulls[2] * x(others[1] as usize)
+        };
+        self.diagonal[i] * x(i) - pulled(&self.before[i], i - 1) - pulled(&self.after[i], (i + 1) % self.diagonal.len())
+    }
+
+    /// `z = (L U)⁻¹ r`, and `image = A z`.
+    pub fn precondition_and_multiply(&self, r: &[f64], z: &mut [f64], image: &mut [f64]) {
+        let end = r.len();
+        let (before, after, pivots, diagonal) =
+            (&self.before[..end], &self.after[..end], &self.inverse_pivots[..end], &self.diagonal[..end]);
+        let (z, image) = (&mut z[..end], &mut image[..end]);
+        let beside = |Links { pulls, others }: &Links, z: &[f64]| {
+            pulls[2] * z[others[1] as usize] + pulls[1] * z[others[0] as usize]
+        };
+        let mut last = 0.0;
+        for i in 1..end {
+            last = (r[i] + beside(&before[i], z)) * pivots[i] + before[i].pulls[0] * pivots[i] * last;
+            z[i] = last;
+        }
+        last = 0.0;
+        for i in (1..end).rev() {
+            let (sideways, pull) = (beside(&after[i], z), after[i].pulls[0]);
+            image[i] = sideways + pull * last;
+            last = (z[i] + sideways * pivots[i]) + pull * pivots[i] * last;
+            z[i] = last;
+        }
+        for i in 1..end {
+            image[i] = diagonal[i] * z[i] - image[i] - beside(&before[i], z) - before[i].pulls[0] * z[i - 1];
+        }
+    }
+}
