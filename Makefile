@@ -4,7 +4,7 @@ PYTHON := .venv/bin/python
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 export PATH := $(PATH):/usr/sbin:$(CURDIR)/.tools/usr/bin
 
-.PHONY: build wheel deb demo test lint compile test-rust test-processes test-tools simulate cc python tools clean
+.PHONY: build wheel deb demo test test-all lint compile test-rust test-processes test-tools simulate cc python tools clean
 
 build: cc
 	cargo build --release --quiet
@@ -27,8 +27,15 @@ site: build python
 demo: build tools python
 	$(PYTHON) bench/demo
 
-# All that CI runs.
-test:
+# About ten minutes on four cores, once built: most of Rust's tests, a slice of the simulator, and the files of
+# tests/quick.txt. Those seldom wait, so one runs on each core, and they need no tool but etcd.
+test: compile tools python
+	cargo test --release --quiet --workspace $(addprefix --exclude freewheel-,simulator iteration forecast)
+	cargo test --release --quiet --workspace --test seeds the_first_seeds
+	$(MAKE) --assume-old=compile test-processes PROCESSES=$$(nproc) FILES="$(strip $(file <tests/quick.txt))"
+
+# All that CI runs. It installs MODFLOW, PETSc, Slurm, Chromium and more.
+test-all:
 	@.ci/stages
 
 # Cargo lets one build at a time use a folder, and this runs beside `compile`.
@@ -48,16 +55,17 @@ compile: cc
 	cargo build --release --workspace --all-targets
 
 test-rust: compile tools
-	cargo test --release --workspace --no-fail-fast
+	cargo test --release --workspace --no-fail-fast --config "target.'cfg(all())'.runner = '$(CURDIR)/.ci/rust-test'"
 
 # They mostly wait for timeouts, so two run on every five cores. They use copies of the programs, which one rebuilds.
 # NumPy would start a thread for every core in each, and those spin while they wait for one another.
+test-processes: PROCESSES = $$((2 * $$(nproc) / 5))
 test-processes: export OPENBLAS_NUM_THREADS := 1
 test-processes: compile tools python
 	install -D -t $(TARGET)/tested $(addprefix $(TARGET)/release/,freewheel freewheel-links libfreewheel.so)
-	FREEWHEEL_PROGRAMS=$(TARGET)/tested $(PYTHON) -m pytest --numprocesses $$((2 * $$(nproc) / 5)) --dist loadfile --no-loadscope-reorder
+	FREEWHEEL_PROGRAMS=$(TARGET)/tested $(PYTHON) -m pytest --numprocesses $(PROCESSES) --dist loadfile --no-loadscope-reorder $(FILES)
 
-# The long forms of what `test` runs a slice of: about two hours of one core.
+# The long forms of what `test-all` runs a slice of: about two hours of one core.
 simulate: cc
 	cargo run --profile simulation --quiet -p freewheel-simulator -- --seeds 0..100000
 	cargo run --profile simulation --quiet -p freewheel-simulator -- --seeds 0..20000 --series

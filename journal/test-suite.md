@@ -43,3 +43,19 @@ Now twelve do, the longest files first, and `.ci/stages` overlaps the stages. Th
 | Tests on processes | 380 | 626 |
 
 On a quiet machine it all took 523 s. One file, `test_passing_over_disks.py`, takes 303 s, so more processes would gain little until it is split.
+
+## Two tiers
+
+The suite had grown to 3,500 cases on processes: twenty minutes on 32 cores, hours on a laptop, and Slurm, Chromium and PETSc installed with `sudo`. And tests with faults failed by chance.
+
+- `make test-all` is that whole. `make test` leaves out the simulator's long searches, the iteration's rehearsals, and every file of tests on processes that is not in `tests/quick.txt`.
+- **CI made its own load.** The longest tests with faults start first, just as Rust's tests take every core, and the product judges machines by the clock.
+
+| Option | |
+| --- | --- |
+| Rust's tests first | Adds their five minutes |
+| A quarter of the cores for them | They would end last |
+| **The scheduler's idle class for the crates that read no clock** | They give way at once to any worker that wakes, and use what the waiting tests leave. `.ci/rust-test` does this |
+| Two or three cores of its own for each process of tests | Not tried. Workers count their threads from it, and clusters of a dozen would share two cores, so every such test would change |
+
+Expected failures are strict by default. Those that are not say so, and are of bugs that show only by chance.

@@ -17,7 +17,7 @@ DURATIONS = ROOT / "tests/durations.json"
 
 
 def pytest_addoption(parser):
-    parser.addoption("--store-durations", action="store_true", help=f"write {DURATIONS.name} after a full run")
+    parser.addoption("--store-durations", action="store_true", help=f"update {DURATIONS.name} from this run")
 
 
 def pytest_collection_modifyitems(items):
@@ -32,7 +32,9 @@ def pytest_terminal_summary(terminalreporter, config):
         for report in (it for reports in terminalreporter.stats.values() for it in reports):
             if isinstance(report, pytest.TestReport):
                 seconds[Path(report.fspath).name] += report.duration
-        DURATIONS.write_text(json.dumps({name: round(it) for name, it in seconds.most_common()}, indent=2) + "\n")
+        known = json.loads(DURATIONS.read_text()) | seconds
+        present = collections.Counter({name: it for name, it in known.items() if DURATIONS.with_name(name).exists()})
+        DURATIONS.write_text(json.dumps({name: round(it) for name, it in present.most_common()}, indent=2) + "\n")
 
 
 @pytest.fixture(scope="session", autouse=True)

@@ -6,7 +6,7 @@
         with promised():
             assert ...
 
-It is `strict` if it fails every time. Once the bug is fixed, the mark and the `with` go.
+It must fail every time. Only a bug that shows by chance has `strict=False`. Once the bug is fixed, the mark and the `with` go.
 """
 
 import contextlib

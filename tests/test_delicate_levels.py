@@ -11,7 +11,7 @@ from test_invariance import LIMIT
 from test_zarr import write
 
 pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")
-NOW_AND_THEN = pytest.mark.xfail(raises=Breach, reason="N748: in several blocks, it may run out of time")
+NOW_AND_THEN = pytest.mark.xfail(strict=False, raises=Breach, reason="N748: in several blocks, it may run out of time")
 
 
 def strip(bottom, initial_head, fixed_head):
