@@ -164,6 +164,7 @@ impl Cluster {
                     key: "job".into(),
                     model: model.id,
                     rhs: Rhs::Model,
+                    problem: None,
                     guess: Guess::Zero,
                     options,
                     kind: Default::default(),

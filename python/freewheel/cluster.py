@@ -65,7 +65,7 @@ class Cluster:
         """As `freewheel.inspect`, but of a stored model, whose blocks are read where they lie."""
         return Inspection.from_json(self._run("inspect", self._name(model), model=True))
 
-    # For the job's options that are off by default, see `Submission` in crates/wire/src/json/submission.rs.
+    # For the job's options that are off by default, see `JobRequest` in crates/wire/src/json/request.rs.
     def submit(
         self,
         model: Model | str,
@@ -182,7 +182,7 @@ class Cluster:
             x: Vector = np.load(out)
         return x
 
-    # For the job's options that are off by default, see `Submission` in crates/wire/src/json/submission.rs.
+    # For the job's options that are off by default, see `JobRequest` in crates/wire/src/json/request.rs.
     # `cells` is off by default: see `InputOptions::cells` in crates/cli/src/commands/options/input.rs.
     def solve(
         self,

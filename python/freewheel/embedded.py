@@ -17,7 +17,7 @@ MOST_ENTRIES_IN_PROCESS = 1_500_000
 """Beyond this, more cores gain more than it costs to start the command and hand it the system."""
 
 
-# For the job's options that are off by default, see `Submission` in crates/wire/src/json/submission.rs.
+# For the job's options that are off by default, see `JobRequest` in crates/wire/src/json/request.rs.
 # `cells` is off by default: see `InputOptions::cells` in crates/cli/src/commands/options/input.rs.
 # `keep_best` is off by default: see `Which::uncertified` in crates/wire/src/json/transfer.rs.
 def solve(

@@ -35,7 +35,7 @@ AXES = ("y", "x", "layer")
 Ends = float | tuple[float, float] | EllipsisType
 
 
-# For the job's options that are off by default, see `Submission` in crates/wire/src/json/submission.rs.
+# For the job's options that are off by default, see `JobRequest` in crates/wire/src/json/request.rs.
 # `flows` is off by default: see `Outputs::flows` in crates/cli/src/commands/options/outputs.rs.
 # With a `cluster` the model is sent from here: see `Simulate::send` in crates/cli/src/commands/simulate.rs.
 def solve(
@@ -278,7 +278,7 @@ class State:
 # `keep` is off by default: see `Plan::keep` in crates/wire/src/json/simulation.rs.
 # `by_site` is off by default: see `ZarrOutput::by_site` in crates/cli/src/commands/options/zarr_output.rs.
 # `flows` is off by default: see `Outputs::flows` in crates/cli/src/commands/options/outputs.rs.
-# For the job's options that are off by default, see `Submission` in crates/wire/src/json/submission.rs.
+# For the job's options that are off by default, see `JobRequest` in crates/wire/src/json/request.rs.
 def simulate(
     store: str | os.PathLike[str],
     cluster: Cluster,
@@ -357,7 +357,7 @@ def simulate(
     ]
 
 
-# For the job's options that are off by default, see `Submission` in crates/wire/src/json/submission.rs.
+# For the job's options that are off by default, see `JobRequest` in crates/wire/src/json/request.rs.
 def night(
     model: Model | str,
     stresses: str | os.PathLike[str],

@@ -6,7 +6,7 @@ from typing import Any, Literal, TypedDict
 from .records import Norm
 
 
-# For those that are off by default, see `Submission` in crates/wire/src/json/submission.rs.
+# For those that are off by default, see `JobRequest` in crates/wire/src/json/request.rs.
 class JobOptions(TypedDict, total=False):
     """The tolerances, the time limit and the method are those of `freewheel.solve`."""
 

@@ -44,7 +44,7 @@ class Options(TypedDict, total=False):
     discard: bool
     """On a cluster, delete each adjoint job once its gradient is written, and then their model."""
     blocks: int
-    # For the job's options that are off by default, see `Submission` in crates/wire/src/json/submission.rs.
+    # For the job's options that are off by default, see `JobRequest` in crates/wire/src/json/request.rs.
     rtol: float
     time_limit_s: float
     method: str

@@ -57,7 +57,7 @@ class Solver:
         with self._lock:
             native.check(native.library().freewheel_set_values(self._handle, values.ctypes.data))
 
-    # For the job's options that are off by default, see `Submission` in crates/wire/src/json/submission.rs.
+    # For the job's options that are off by default, see `JobRequest` in crates/wire/src/json/request.rs.
     # `method` is off by default: see `Aim::route` in crates/solver/src/aim.rs.
     # `keep_best` is off by default: see `Which::uncertified` in crates/wire/src/json/transfer.rs.
     def solve(

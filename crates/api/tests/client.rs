@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use freewheel_api::{
     Client, Cut, ErrorKind, Progress, Source, Vectors,
-    json::{Job, JobState, News, Submission, Which},
+    json::{Job, JobRequest, JobState, News, Which},
 };
 use freewheel_iteration::Method;
 use freewheel_model::{Gallery, System, Vector};
+use serde_json::{Value, json};
 
 const GRID: &str = "basin:side=24";
 const GRAPH: &str = "mesh:side=16";
@@ -21,13 +22,13 @@ async fn loaded(name: &str) -> (Client, System) {
     (client, system)
 }
 
-fn submission() -> Submission {
-    Submission { model: "model".into(), ..Submission::default() }
+fn submission() -> JobRequest {
+    JobRequest { model: "model".into(), ..JobRequest::default() }
 }
 
 /// Never certified.
-fn endless() -> Submission {
-    Submission { rtol: Some(1e-30), method: Some(Method::GaussSeidel), audit: true, ..submission() }
+fn endless() -> JobRequest {
+    JobRequest { rtol: Some(1e-30), method: Some(Method::GaussSeidel), audit: true, ..submission() }
 }
 
 async fn solve(client: &Client, vectors: &Vectors) -> Job {
@@ -101,7 +102,7 @@ async fn a_map_is_every_so_many_cells_of_one_layer() {
 
     let (source, cut) = (Source::Gallery(GRID.parse().unwrap()), Cut { blocks: Some(4), overlap: None });
     let model = client.load("grid", source, cut, &Progress::default()).await.unwrap().name;
-    let job = client.run(Submission { model, ..submission() }, &Vectors::default(), false, |_| {}).await.unwrap();
+    let job = client.run(JobRequest { model, ..submission() }, &Vectors::default(), false, |_| {}).await.unwrap();
     let x = all_values(&client, job.id, Which::default()).await;
     let map = client.reader(job.id, Which::default()).await.unwrap().map(2, 5).await.unwrap();
     let cell = |at: usize| (at / 5 * 5 * 24 + at % 5 * 5) * 8 + 2;
@@ -137,7 +138,7 @@ async fn a_watcher_hears_rising_versions_and_snapshots_and_then_the_end() {
             heard.push((job.version, job.report.map(|report| report.snapshot), job.state));
         }
     };
-    let limited = Submission { time_limit_s: Some(1.0), ..endless() };
+    let limited = JobRequest { time_limit_s: Some(1.0), ..endless() };
     let job = client.run(limited, &Vectors::default(), true, listen).await.unwrap();
     assert!(heard.len() > 1 && heard.is_sorted_by(|a, b| a.0 < b.0 && a.1 <= b.1 && !a.2.has_ended()), "{heard:?}");
     assert_eq!((heard[heard.len() - 1].0, job.state), (job.version, JobState::NotCertified));
@@ -146,11 +147,42 @@ async fn a_watcher_hears_rising_versions_and_snapshots_and_then_the_end() {
 #[tokio::test]
 async fn a_key_names_one_job_even_when_its_vectors_are_sent_again() {
     let (client, system) = loaded(GRID).await;
-    let keyed = Submission { key: Some("night".into()), ..submission() };
+    let keyed = JobRequest { key: Some("night".into()), ..submission() };
     let vectors = Vectors { rhs: Some(system.rhs().clone()), x0: None };
     let first = client.run(keyed.clone(), &vectors, false, |_| {}).await.unwrap();
     assert_eq!(client.submit(keyed, &vectors).await.unwrap().id, first.id);
     assert_eq!(client.jobs(Default::default()).await.unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn a_key_is_refused_for_any_other_problem() {
+    let client = freewheel_api::embedded(freewheel_node::start_embedded(3).unwrap());
+    client.load("model", Source::Gallery(GRID.parse().unwrap()), Cut::default(), &Progress::default()).await.unwrap();
+    let before = solve(&client, &Vectors::default()).await.id;
+    let step = |duration| json!({"duration": duration, "storage": [{"capacity": 2}]});
+    let inputs = [
+        json!({}),
+        json!({"night": 1}),
+        json!({"night": 2}),
+        json!({"edits": [{"row": 3, "add": -1}]}),
+        json!({"edits": [{"row": 3, "add": -2}]}),
+        json!({"edits": [{"row": 3, "add": -1}], "night": 1}),
+        json!({"edits": [{"row": 3, "add_diagonal": 1}]}),
+        json!({"edits": [{"row": 3, "add_diagonal": 2}]}),
+        json!({"step": step(1), "from_job": before}),
+        json!({"step": step(2), "from_job": before}),
+    ];
+    let submit = async |key: usize, mut request: Value| {
+        (request["model"], request["key"]) = ("model".into(), key.to_string().into());
+        client.submit(serde_json::from_value(request).unwrap(), &Vectors::default()).await.map(|job| job.id)
+    };
+    for (key, own) in inputs.iter().enumerate() {
+        let job = submit(key, own.clone()).await.unwrap();
+        for other in &inputs {
+            let expected = if other == own { Ok(job) } else { Err(ErrorKind::Conflict) };
+            assert_eq!(submit(key, other.clone()).await.map_err(|it| it.kind), expected, "{other} after {own}");
+        }
+    }
 }
 
 #[tokio::test]

@@ -245,7 +245,7 @@ static PetscErrorCode set_from_options(KSP ksp, OptionItems PetscOptionsObject) 
 
     PetscFunctionBegin;
     PetscOptionsHeadBegin(PetscOptionsObject, "Freewheel's options");
-    // Off by default: see `Submission::max_error` in crates/wire/src/json/submission.rs.
+    // Off by default: see `JobRequest::max_error` in crates/wire/src/json/request.rs.
     PetscCall(PetscOptionsReal("-ksp_freewheel_max_error", "Also prove that no unknown is further than this from the solution",
                                NULL, self->max_error, &self->max_error, NULL));
     PetscOptionsHeadEnd();

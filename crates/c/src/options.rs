@@ -29,12 +29,12 @@ pub struct freewheel_options {
     pub atol: f64,
     pub reduction: f64,
     /// Also prove that no unknown is further than this from the exact solution. It needs an H-matrix.
-    // Off by default: see `Submission::max_error` in crates/wire/src/json/submission.rs.
+    // Off by default: see `JobRequest::max_error` in crates/wire/src/json/request.rs.
     pub max_error: f64,
     /// Also go on until a step changes no unknown by more than this. That proves nothing.
     // Off by default: see `Aim::max_change` in crates/solver/src/aim.rs.
     pub max_change: f64,
-    // Off by default: see `Submission::time_limit_s` in crates/wire/src/json/submission.rs.
+    // Off by default: see `JobRequest::time_limit_s` in crates/wire/src/json/request.rs.
     pub time_limit_s: f64,
     pub norm: c_int,
     // Off by default: see `Aim::route` in crates/solver/src/aim.rs.

@@ -26,7 +26,7 @@ pub struct Tolerance {
     pub absolute: f64,
     pub reduction: f64,
     pub norm: Norm,
-    // Off by default: see `Submission::max_error` in crates/wire/src/json/submission.rs.
+    // Off by default: see `JobRequest::max_error` in crates/wire/src/json/request.rs.
     pub max_error: Option<f64>,
     /// The relative tolerance is the usual one, which the user did not name, and so [gives way to rounding](Self::settled_by).
     /// So does the reduction [of a time step](Self::of_a_time_step).

@@ -130,8 +130,15 @@ pub(super) async fn reopen_grid(origin: &Origin) -> Result<Aquifer> {
     blocking(move || Ok(Aquifer::reopen_grid(&origin)?)).await
 }
 
-pub(super) fn origin(layout: &Layout) -> Result<&Origin> {
+pub fn origin(layout: &Layout) -> Result<&Origin> {
     let origin = layout.origin.as_ref().filter(|_| layout.grid.is_some());
     origin
         .ok_or(Error::invalid("this model was not loaded from Zarr, so it has no coordinates and no kinds of boundary"))
+}
+
+/// Of a transient model as it was first loaded.
+pub async fn count_steps(layout: &Layout) -> Result<usize> {
+    let origin = origin(layout)?;
+    let steps = if origin.step == Some(0) { reopen_grid(origin).await?.steps() } else { 0 };
+    if steps == 0 { Err(Error::invalid("this model has no time steps")) } else { Ok(steps) }
 }

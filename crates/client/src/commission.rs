@@ -158,7 +158,7 @@ impl<'a, const N: usize> Commission<'a, N> {
 
 impl Client {
     /// Stores a model whose rows and right-hand side the workers make.
-    pub(super) async fn store_made(
+    pub async fn store_made(
         &self,
         label: &Label,
         layout: Layout,

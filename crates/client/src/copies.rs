@@ -19,7 +19,7 @@ type Parts = Vec<(String, Inventory)>;
 
 /// How closely a store is looked at.
 #[derive(Clone, Copy)]
-pub(super) struct Survey {
+pub struct Survey {
     seals: Seals,
     /// The copy that a user means is that at the site which they ask, though a small model's blocks may all lie at another.
     with_asked_site: bool,
@@ -102,7 +102,7 @@ impl Client {
     }
 
     /// What a store that fits this layout holds, unless its copies differ.
-    pub(super) async fn compare_copies(&self, layout: &Layout, store: &str, survey: Survey) -> Result<Contents> {
+    pub async fn compare_copies(&self, layout: &Layout, store: &str, survey: Survey) -> Result<Contents> {
         let sites = layout.distinct_sites();
         let needs = |site: &str| windows(layout, Some(site));
         let mut patience = self.patience();

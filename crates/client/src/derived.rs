@@ -10,12 +10,12 @@ use serde_json::{Value, json};
 
 use super::{Client, assembly::origin};
 use crate::{
-    Error, ErrorKind, Result,
-    json::{BeginLoad, Model, Submission},
+    Error, Result,
+    json::{BeginLoad, JobRequest, Model},
 };
 
 /// What a model is to be stored as.
-pub(super) struct Label {
+pub struct Label {
     pub name: String,
     derivation: Option<Derivation>,
     units: Option<StatedUnits>,
@@ -40,7 +40,7 @@ impl Label {
     pub fn derived(
         client: &Client,
         parent: &Model,
-        submission: &Submission,
+        submission: &JobRequest,
         difference: Difference,
         inputs: &Value,
     ) -> Self {
@@ -74,7 +74,7 @@ fn with_every_limit(inputs: &Value) -> Value {
 }
 
 /// The origin of a model whose store is to be read again, unless that would not be known to give the same model.
-pub(super) fn origin_to_read_again<'a>(model: &Model, layout: &'a Layout) -> Result<&'a Origin> {
+pub fn origin_to_read_again<'a>(model: &Model, layout: &'a Layout) -> Result<&'a Origin> {
     let origin = origin(layout)?;
     if origin.variables.values().any(Option::is_none) {
         return Err(Error::invalid(format!(
@@ -86,7 +86,7 @@ pub(super) fn origin_to_read_again<'a>(model: &Model, layout: &'a Layout) -> Res
 }
 
 /// The same if other rows are to be assembled from it, which would lack whatever edits made this model.
-pub(super) fn origin_to_assemble<'a>(model: &Model, layout: &'a Layout) -> Result<&'a Origin> {
+pub fn origin_to_assemble<'a>(model: &Model, layout: &'a Layout) -> Result<&'a Origin> {
     if is_edited(model) {
         return Err(Error::invalid(format!(
             "{} was made by edits or by a night's wells, which rows from its store would lack; use the model that was \
@@ -121,26 +121,5 @@ impl Client {
             }
         }
         Ok(model)
-    }
-
-    /// Up to format 6, other conductivities, steps and wells could make a model of their own. This is it, if the key's job is on one that was
-    /// so made from `ancestor`. A repeat must be compared with the job there.
-    pub(super) async fn older_model_of(&self, key: &str, ancestor: u64) -> Result<Option<(u64, Difference)>> {
-        let Some(job) = self.job_with_key(key).await? else { return Ok(None) };
-        let mut model = job.model;
-        while let Some(Derivation { parent, difference, .. }) = self.derivation_of(model).await? {
-            if parent.0 == ancestor {
-                return Ok(Some((model, difference)));
-            }
-            model = parent.0;
-        }
-        Ok(None)
-    }
-
-    async fn derivation_of(&self, model: u64) -> Result<Option<Derivation>> {
-        match self.model(&model.to_string()).await {
-            Err(Error { kind: ErrorKind::NotFound, .. }) => Ok(None),
-            model => Ok(model?.derivation),
-        }
     }
 }

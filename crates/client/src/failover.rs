@@ -35,13 +35,7 @@ impl Endpoint<'_> {
 
 impl Client {
     pub(super) async fn ask<T: DeserializeOwned>(&self, call: Call) -> Result<T> {
-        let mut patience = self.patience();
-        loop {
-            match self.ask_once(&call).await {
-                Err(error) => patience.endure(error).await?,
-                answer => return answer,
-            }
-        }
+        self.persist(|| self.ask_once(&call)).await
     }
 
     /// Asks the endpoint in use, and turns to the next if it is of no help. A read that is slow is hedged.

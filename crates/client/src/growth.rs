@@ -1,9 +1,9 @@
 //! Surveying a transient store, so that its simulation can grow, and copying the heads that one starts from.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use freewheel_layered::{Aquifer, History, Reading, Seals};
-use freewheel_model::{BlockId, Layout, Origin, Tile};
+use freewheel_model::{BlockId, Hash, Layout, Origin, Tile};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 
@@ -18,13 +18,23 @@ use super::{
 };
 use crate::{
     Error, Result, blocking,
-    json::{BeginUpload, Past, Pinned, Recipe, Submission, Survey, Uploading},
+    json::{BeginUpload, Changed, Past, Pinned, Recipe, Survey, Uploading},
 };
 
 const MOST_WINDOWS_AT_ONCE: usize = 128;
 
 /// A history, what was read for it, and why some steps could not be.
 pub type Chronicle = (History, Vec<Reading>, Option<Error>);
+
+/// The heads that are to be copied for a time step to start from.
+#[derive(Clone, Copy)]
+pub struct PastOrder<'a> {
+    pub past: &'a Past,
+    /// By path, the hashes that the step's series has pinned.
+    pub stores: &'a BTreeMap<String, Hash>,
+    /// What the step changes in its model.
+    pub changed: &'a Changed,
+}
 
 impl Client {
     /// The layout of a stored model, with its store as that is now.
@@ -92,13 +102,12 @@ impl Client {
     }
 
     /// Refuses heads from elsewhere that a step could not start from. Their copy lapses, as any upload does that no job takes.
-    pub async fn rehearse_past(&self, step: &Submission, layout: &Arc<Layout>) -> Result<()> {
-        let Some(Past::Job(_) | Past::Store(_)) = step.past else { return Ok(()) };
-        let call = &Call::post("/v1/uploads", &BeginUpload { model: step.model.clone(), key: fresh_key() });
+    pub async fn rehearse_past(&self, model: u64, order: PastOrder<'_>, layout: &Arc<Layout>) -> Result<()> {
+        let call = &Call::post("/v1/uploads", &BeginUpload { model: model.to_string(), key: fresh_key() });
         let copy = || async move {
             let uploading: Uploading = self.ask(call.clone()).await?;
             let (client, layout, call) = (self.clone(), layout.clone(), call.clone());
-            self.copy_past(step, &Reservation { client, layout, call, answer: json!(uploading) }, &uploading).await
+            self.copy_past(order, &Reservation { client, layout, call, answer: json!(uploading) }, &uploading).await
         };
         self.until_uploaded(copy).await.map(drop)
     }
@@ -106,23 +115,21 @@ impl Client {
     /// Has the workers store a time step's past in the place of its guess.
     pub(super) async fn copy_past(
         &self,
-        submission: &Submission,
+        PastOrder { past, stores, changed }: PastOrder<'_>,
         reservation: &Reservation,
         uploading: &Uploading,
-    ) -> Result<Option<Pinned>> {
-        let Some(past) = &submission.past else { return Ok(None) };
-        let changed = submission.changed.clone().unwrap_or_default();
+    ) -> Result<Pinned> {
         let sources = match past {
             Past::Store(path) => {
-                Sources::default().and_store(path, &self.contents_for(submission, &reservation.layout, path).await?)
+                Sources::default().and_store(path, &self.contents_for(stores, &reservation.layout, path).await?)
             }
             Past::Job(_) => Sources::default(),
-            Past::InitialHeads => Sources::of_model(&reservation.layout).and_fields(&changed),
+            Past::InitialHeads => Sources::of_model(&reservation.layout).and_fields(changed),
         };
         let recipe = Recipe::Past(uploading.model, past.clone(), changed.changes.clone());
         let mut commission = Commission::new(reservation, &recipe, [uploading.x0]);
         let [heads] = commission.fulfil(&Progress::default()).await?;
-        commission.hold_to(&sources).await.map(|()| Some(heads))
+        commission.hold_to(&sources).await.map(|()| heads)
     }
 }
 

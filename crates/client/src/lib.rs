@@ -15,12 +15,10 @@ mod cutting;
 mod derived;
 mod detours;
 mod drain;
-mod edited;
 mod export;
 mod failover;
 mod files;
 mod following;
-mod forced;
 mod gaps;
 mod growth;
 mod handshakes;
@@ -32,6 +30,7 @@ mod inspect;
 mod last;
 mod layered;
 mod load;
+mod made_rhs;
 mod map;
 mod numbering;
 mod observing;
@@ -43,7 +42,6 @@ mod pinning;
 mod points;
 mod read;
 mod resharing;
-mod scaled;
 mod sensitivity;
 mod series;
 mod simulation;
@@ -62,25 +60,28 @@ use std::{
 };
 
 pub use access::Access;
-pub use assembly::Assembly;
+pub use assembly::{Assembly, count_steps, origin};
 use axum::http::Method;
 pub use batch::Heard;
 use call::Call;
+pub use copies::Survey;
 pub use cutting::Cut;
+pub use derived::{Label, origin_to_assemble, origin_to_read_again};
 pub use export::{Destination, KnownAs, TimeSlot};
 pub use files::{Chart, FileOrder, FileWriter};
-pub use forced::count_steps;
 use freewheel_layered::{Pulse, Rights};
 use freewheel_model::Layout;
 use freewheel_node::containment::{Suspect, contain};
 use freewheel_protocol::job_key;
 use freewheel_wire::{Error, ErrorKind, Result, json};
 use futures::future::BoxFuture;
-pub use growth::{Chronicle, grown, read_history};
+pub use growth::{Chronicle, PastOrder, grown, read_history};
 pub use last::Among;
 pub use layered::{Layered, ReadBy};
 pub use load::Source;
+pub use made_rhs::{MadeRhs, RhsOrder};
 use patience::Patience;
+pub use pinning::Sources;
 pub use read::Reader;
 pub use series::{Afterwards, Series, SeriesRun};
 pub use simulation::{Prepared, Saved};
@@ -117,8 +118,6 @@ struct Shared {
     endpoint_search: tokio::sync::Mutex<()>,
     detours: detours::Detours,
     file_lists: pinning::RecentLists,
-    /// The numbers of the models that it has lately made from edits, by their names.
-    edited_models: quick_cache::sync::Cache<String, u64>,
 }
 
 /// Does the chores of an embedded worker, which has no server for that, until the future is dropped.
@@ -163,7 +162,6 @@ impl Client {
             endpoint_search: Default::default(),
             detours: Default::default(),
             file_lists: Default::default(),
-            edited_models: quick_cache::sync::Cache::new(256),
         };
         Self { shared: Arc::new(shared), patience: DEFAULT_PATIENCE, head_start: None, on_a_move: None, caller: None }
     }
@@ -226,6 +224,10 @@ impl Client {
         let layout: Layout = self.ask(Call::get(format!("/v1/models/{model}/layout"))).await?;
         layout.validate()?;
         Ok(Arc::new(layout))
+    }
+
+    pub async fn rows(&self, model: u64) -> Result<json::Pinned> {
+        self.ask(Call::get(format!("/v1/models/{model}/rows"))).await
     }
 
     pub async fn delete_model(&self, name: &str) -> Result<Model> {

@@ -188,7 +188,7 @@ impl Client {
         }
     }
 
-    pub(super) async fn store_layered(
+    pub async fn store_layered(
         &self,
         label: &Label,
         layout: Layout,

@@ -6,15 +6,15 @@ use freewheel_protocol::Start;
 use super::{Client, Vectors};
 use crate::{
     Result,
-    json::{Job, Submission},
+    json::{Job, JobRequest},
 };
 
 impl Client {
     /// Its key follows from the submission, so it shares its job with every series of its user that asks the same. None of them deletes it.
-    pub(super) async fn run_once(&self, submission: Submission) -> Result<Job> {
+    pub(super) async fn run_once(&self, submission: JobRequest) -> Result<Job> {
         let key = Start::key_of_an_origin(Hash::of(serde_json::json!(["", submission]).to_string().as_bytes()));
         let key = Some(self.unspoilt_key(self.own(key)).await?);
-        self.run(Submission { key, ..submission }, &Vectors::default(), false, |_| {}).await
+        self.run(JobRequest { key, ..submission }, &Vectors::default(), false, |_| {}).await
     }
 
     /// A shared job that was cancelled or has failed is nobody's to delete, so the next try has the next key. If a user

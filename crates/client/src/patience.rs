@@ -90,8 +90,19 @@ impl Client {
         Self { on_a_move: Some(tell_why), ..self }
     }
 
+    /// Tries again after each error that may pass, as long as its patience lasts.
+    pub async fn persist<T, F: Future<Output = Result<T>>>(&self, attempt: impl Fn() -> F) -> Result<T> {
+        let mut patience = self.patience();
+        loop {
+            match attempt().await {
+                Err(error) => patience.endure(error).await?,
+                outcome => return outcome,
+            }
+        }
+    }
+
     /// An upload is forgotten with the coordinator that knew of it, and must then be begun again.
-    pub(super) async fn until_uploaded<T, F: Future<Output = Result<T>>>(&self, upload: impl Fn() -> F) -> Result<T> {
+    pub async fn until_uploaded<T, F: Future<Output = Result<T>>>(&self, upload: impl Fn() -> F) -> Result<T> {
         let mut restarts = None;
         loop {
             match upload().await {

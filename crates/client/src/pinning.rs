@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::{Client, ReadBy, copies::Survey};
 use crate::{
     Error, ErrorKind, Result,
-    json::{Changed, Scenario, Submission},
+    json::{Changed, Scenario},
 };
 
 /// Stands for the hash of a store that was unfit when its series was begun. Only the members that name it fail.
@@ -22,7 +22,7 @@ const STORES_AT_ONCE: usize = 8;
 
 /// By path and by variable, the hashes of the stores that some blocks are made from.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Sources(BTreeMap<String, BTreeMap<String, Option<Hash>>>);
+pub struct Sources(BTreeMap<String, BTreeMap<String, Option<Hash>>>);
 
 /// The files of the unsealed variables that were met last, by the variables' hashes, so they are never stale. Without them
 /// each step of a simulation would hash the whole store.
@@ -92,9 +92,9 @@ impl Client {
         Ok(())
     }
 
-    /// What a store that a submission names holds. For a member of a series, that must be what it held when that was begun.
-    pub(super) async fn contents_for(&self, submission: &Submission, layout: &Layout, path: &str) -> Result<Contents> {
-        let pinned = submission.stores.get(path).copied();
+    /// What a store that a job names holds. If its series has `pinned` that store, it must still have that hash.
+    pub async fn contents_for(&self, pinned: &BTreeMap<String, Hash>, layout: &Layout, path: &str) -> Result<Contents> {
+        let pinned = pinned.get(path).copied();
         let survey = if pinned.is_some_and(|hash| hash != UNFIT) { Survey::PLAIN } else { Survey::THOROUGH };
         let contents = self.compare_copies(layout, path, survey).await?;
         let flaw = match pinned {

@@ -16,12 +16,12 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use serde_json::json;
 
 use super::{
-    Call, Client, Progress, ReadBy, Reader, assembly::origin, derived::Label, edited::Approval, holders::Holders,
+    Call, Client, MadeRhs, Progress, ReadBy, Reader, RhsOrder, assembly::origin, derived::Label, holders::Holders,
     pieces::Rims, pinning::Sources, transport::parse,
 };
 use crate::{
     Error, ErrorKind, Result, blocking,
-    json::{Changed, Gauging, GetGradient, GetPools, Job, Measure, Recipe, Submission, Tombstone, Which},
+    json::{Changed, Gauging, GetGradient, GetPools, Job, JobRequest, Measure, Recipe, Tombstone, Which},
 };
 
 /// Each takes a round trip and a few milliseconds, so only the sockets limit this.
@@ -57,7 +57,7 @@ impl Client {
         &self,
         forward: &Reader,
         weights: &Weights,
-        options: &Submission,
+        options: &JobRequest,
     ) -> Result<(Job, bool)> {
         forward.check_has_gradient()?;
         if weights.heads.len() > MOST_CELLS {
@@ -81,8 +81,12 @@ impl Client {
         let is_new = !must_be_made;
         let (tombstone, parent) = (Call::get("/v1/tombstone").query([("key", &key)]), forward.model.to_string());
         let (tombstone, parent) = tokio::try_join!(self.ask::<Tombstone>(tombstone), self.model(&parent))?;
-        let submission =
-            Submission { key: Some(key), replaces: tombstone.deleted_job, follows: Some(tombstone.version), ..options };
+        let submission = JobRequest {
+            key: Some(key.clone()),
+            replaces: tombstone.deleted_job,
+            follows: Some(tombstone.version),
+            ..options
+        };
         let label = Label::derived(self, &parent, &submission, Difference::Adjoint, &of);
         let layout = Arc::new(adjoint_layout(&forward.layout));
         let [rows, rhs] =
@@ -96,8 +100,12 @@ impl Client {
                     self.store_made(&label, (*layout).clone(), &rows, &Sources::default(), &Progress::default()).await?
                 }
             };
-            let submission = Submission { model: model.id.to_string(), ..submission.clone() };
-            let submit = || self.submit_made(submission.clone(), layout.clone(), &rhs, future::ok(Approval::default()));
+            let submission = &JobRequest { model: model.id.to_string(), ..submission.clone() };
+            let order = RhsOrder { model: &submission.model, key: &key, layout: &layout, recipe: &rhs, past: None };
+            let post = |MadeRhs { rhs, .. }| async move {
+                self.ask_once(&Call::post("/v1/jobs", &JobRequest { rhs: Some(rhs), ..submission.clone() })).await
+            };
+            let submit = || self.submit_made(order, future::ok(Sources::default()), post);
             let error = match self.until_uploaded(submit).await {
                 Ok(job) => return Ok((job, is_new)),
                 Err(error) => error,

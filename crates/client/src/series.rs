@@ -10,7 +10,7 @@ use serde_json::json;
 use super::{Among, Client, Heard};
 use crate::{
     Error, ErrorKind, Result,
-    json::{Batch, BatchPlan, Extract, Fitted, Job, Model, Observation, Scenario, Submission},
+    json::{Batch, BatchPlan, Extract, Fitted, Job, JobRequest, Model, Observation, Scenario},
 };
 
 /// Has scenarios or steps, not both.
@@ -68,7 +68,7 @@ impl SeriesRun {
 }
 
 impl Series {
-    fn plan(&self, fitted: &Fitted, each: Submission, from_last: bool, afterwards: Afterwards) -> BatchPlan {
+    fn plan(&self, fitted: &Fitted, each: JobRequest, from_last: bool, afterwards: Afterwards) -> BatchPlan {
         let Self { scenarios, steps, storage, keep_only_observed, .. } = self.clone();
         let (mut observe, mut keep_only) = (fitted.observations.clone(), Vec::new());
         if keep_only_observed {
@@ -111,7 +111,7 @@ impl Client {
     /// Checks a series, and solves nothing.
     pub async fn open_series(
         &self,
-        usual: Submission,
+        usual: JobRequest,
         from_last: bool,
         series: &Series,
         afterwards: Afterwards,
@@ -120,7 +120,7 @@ impl Client {
         let number = model.id.to_string();
         let layout = self.layout(model.id).await?;
         let fitted = self.fit(&series.observe, &model, &layout).await?;
-        let mut plan = series.plan(&fitted, Submission { model: number.clone(), ..usual }, from_last, afterwards);
+        let mut plan = series.plan(&fitted, JobRequest { model: number.clone(), ..usual }, from_last, afterwards);
         series.check(&plan, &model, &layout)?;
         self.pin_stores(&number, &plan.members, &mut plan.stores).await?;
         Ok(SeriesRun {

@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     Error, ErrorKind, Result,
-    json::{Job, JobState, Model, Plan, Sent, Simulation, SimulationState, Submission, Survey, hash_of_files},
+    json::{Job, JobRequest, JobState, Model, Plan, Sent, Simulation, SimulationState, Survey, hash_of_files},
 };
 
 /// A layered model that is stored, and what is to be asked of it.
@@ -117,7 +117,7 @@ impl Client {
     ) -> Result<(), E> {
         let discards = afterwards == Afterwards::Discard;
         if steps == 0 {
-            return hear(0, &self.run_once(Submission { model: first.id.to_string(), ..plan.each.clone() }).await?)
+            return hear(0, &self.run_once(JobRequest { model: first.id.to_string(), ..plan.each.clone() }).await?)
                 .await
                 .map(drop);
         }
@@ -315,7 +315,7 @@ impl Client {
     async fn send_step(&self, first: &Model, simulation: &Simulation, step: u32, from_job: Option<u64>) -> Result<()> {
         let place = Membership { series: SeriesId(simulation.id), index: step };
         let (key, member, time_step) = (Some(place.key(simulation.attempt)), Some(place), Some(step));
-        let mut submission = Submission { key, member, time_step, from_job, ..simulation.plan.each.clone() };
+        let mut submission = JobRequest { key, member, time_step, from_job, ..simulation.plan.each.clone() };
         if from_job.is_some() {
             let store = simulation.plan.survey.as_ref().map(|survey| &survey.origin);
             let layout = super::grown(self.layout(first.id).await?, store);

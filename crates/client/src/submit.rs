@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     Error, ErrorKind, Result, blocking,
-    json::{BeginUpload, Extent, Job, JobState, News, Pinned, Submission, Tombstone, Uploading},
+    json::{BeginUpload, Extent, Job, JobRequest, JobState, News, Pinned, Tombstone, Uploading},
 };
 
 /// The vectors to upload with a job.
@@ -29,30 +29,30 @@ pub fn fresh_key() -> String {
 
 impl Client {
     /// Returns once the job is acknowledged.
-    pub async fn submit(&self, submission: Submission, vectors: &Vectors) -> Result<Job> {
+    pub async fn submit(&self, submission: JobRequest, vectors: &Vectors) -> Result<Job> {
         self.submit_by(submission, vectors, async |submission| self.ask(Call::post("/v1/jobs", submission)).await).await
     }
 
     /// The same for a submission that has a key, and no vectors to upload.
-    pub async fn submit_stored(&self, submission: &Submission) -> Result<Job> {
+    pub(super) async fn submit_stored(&self, submission: &JobRequest) -> Result<Job> {
         self.ask(Call::post("/v1/jobs", submission)).await
     }
 
     /// Submits and [watches](Self::watch) in one call, which saves a trip between sites.
     pub async fn run(
         &self,
-        submission: Submission,
+        submission: JobRequest,
         vectors: &Vectors,
         live: bool,
         mut listen: impl FnMut(&News),
     ) -> Result<Job> {
         let path = format!("/v1/jobs?watch=true&live={live}");
-        let send = async |submission: &Submission| self.follow(Call::post(&path, submission), live, &mut listen).await;
+        let send = async |submission: &JobRequest| self.follow(Call::post(&path, submission), live, &mut listen).await;
         self.submit_by(submission, vectors, send).await
     }
 
     /// As [`Self::run`], for a job that is of use only to its caller. One that stays paused beyond our patience is taken away.
-    pub async fn run_or_give_up(&self, submission: Submission, vectors: &Vectors) -> Result<Job> {
+    pub async fn run_or_give_up(&self, submission: JobRequest, vectors: &Vectors) -> Result<Job> {
         let (sender, mut heard) = tokio::sync::mpsc::unbounded_channel();
         let mut run = std::pin::pin!(self.run(submission, vectors, false, move |news| drop(sender.send(news.clone()))));
         let mut pause = None::<(tokio::time::Instant, u64)>;
@@ -78,9 +78,9 @@ impl Client {
 
     async fn submit_by(
         &self,
-        mut submission: Submission,
+        mut submission: JobRequest,
         vectors: &Vectors,
-        mut send: impl AsyncFnMut(&Submission) -> Result<Job>,
+        mut send: impl AsyncFnMut(&JobRequest) -> Result<Job>,
     ) -> Result<Job> {
         // Read once, before the first try, so that no later try can bring back a job that has been deleted since.
         let key = submission.key.get_or_insert_with(fresh_key).clone();
@@ -104,7 +104,7 @@ impl Client {
     }
 
     /// Uploads the vectors, and has the submission refer to them.
-    async fn attach(&self, submission: &mut Submission, key: &str, vectors: &Vectors) -> Result<()> {
+    async fn attach(&self, submission: &mut JobRequest, key: &str, vectors: &Vectors) -> Result<()> {
         if vectors.rhs.is_none() && vectors.x0.is_none() {
             return Ok(());
         }

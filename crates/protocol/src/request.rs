@@ -203,6 +203,8 @@ pub struct JobSpec {
     pub key: String,
     pub model: ModelId,
     pub rhs: Rhs,
+    /// What `rhs` was made for. Without it, only the same bytes make a repeat.
+    pub problem: Option<ProblemId>,
     pub guess: Guess,
     pub options: JobOptions,
     /// What it is, as far as the rest of this does not show that.
@@ -230,6 +232,10 @@ impl JobSpec {
     }
 }
 
+/// The hash of all that a job's equations are made from. It stays the same when a later build makes other bytes of that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProblemId(pub freewheel_model::Hash);
+
 /// How a job's forcing departs from its model, in more than the right-hand side.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Departure {
@@ -244,7 +250,7 @@ pub struct Departure {
     pub timetable: Option<Arc<str>>,
 }
 
-// For the options that are off by default, see `Submission` in crates/wire/src/json/submission.rs.
+// For the options that are off by default, see `JobRequest` in crates/wire/src/json/request.rs.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct JobOptions {
     pub tolerance: Tolerance,

@@ -71,7 +71,7 @@ class Solution:
         return self.steps[-1].budget
 
 
-# For the job's options that are off by default, see `Submission` in crates/wire/src/json/submission.rs.
+# For the job's options that are off by default, see `JobRequest` in crates/wire/src/json/request.rs.
 # `own_equations` is off by default: see `Import::own_equations` in crates/cli/src/commands/modflow/import.rs.
 def solve(
     simulation: str | os.PathLike[str] | Any,

@@ -5,6 +5,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use freewheel_node::containment::{Suspect, contain_future};
+use freewheel_problem::Submission;
 use freewheel_protocol::{
     Chore, ChoreFailure, ChoreOutcome, ChoreWork, Difference, Gravity, JobId, Membership, ModelId, Owner, Refusal,
     Reply, Request, SeriesId, keys,
@@ -19,12 +20,13 @@ use tokio::{
 use super::{
     Gateway,
     gateway::{PATIENCE, ask},
+    intake::Intake,
     rescues,
     rights::within,
 };
 use crate::{
     Client, Error, ErrorKind, Result,
-    json::{Extract, Inputs, Job, SeriesPlan, Submission},
+    json::{Extract, Inputs, Job, SeriesPlan},
 };
 
 /// For each model, so that those which wait for an absent site keep no others out. Every one is a request that the
@@ -103,8 +105,9 @@ impl Hand {
         let rights = self.gateway.rights_of(client);
         match &chore.work {
             ChoreWork::Make { index, key, from_job } => {
-                let grown = inputs.as_ref().map(|inputs| inputs.origin.clone().into());
-                let submission = Submission { key: Some(key.clone()), grown, ..plan.member(*index, *from_job) };
+                let mut submission = Submission::of_member(plan, *index, *from_job);
+                submission.grown = inputs.as_ref().map(|inputs| inputs.origin.clone().into());
+                submission.request.key = Some(key.clone());
                 within(rights, self.make(client, chore, plan, *index, submission)).await
             }
             ChoreWork::Read { job, .. } => within(rights, self.read(client, chore, plan, *job)).await,
@@ -121,13 +124,14 @@ impl Hand {
         chore: &Chore,
         plan: &SeriesPlan,
         index: u32,
-        submission: Submission,
+        mut submission: Submission,
     ) -> Result<ChoreOutcome> {
-        let (member, model) = (Some(Membership { series: chore.series, index }), chore.model.to_string());
-        let submission = Submission { member, model, ..submission };
-        let job = match client.submit_stored(&submission).await {
+        submission.request.member = Some(Membership { series: chore.series, index });
+        submission.request.model = chore.model.to_string();
+        let submit = || Intake::see_through(&self.gateway, client, &submission);
+        let job = match submit().await {
             // A model that it would have shared may just have gone with an earlier member.
-            Err(Error { kind: ErrorKind::NotFound, .. }) => client.submit_stored(&submission).await,
+            Err(Error { kind: ErrorKind::NotFound, .. }) => submit().await,
             job => job,
         }?;
         let (mut model, mut needs) = (ModelId(job.model), Vec::new());

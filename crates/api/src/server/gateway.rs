@@ -107,6 +107,8 @@ pub(crate) struct Gateway {
     pub(super) manifests: Cache<Hash, Manifest>,
     /// Pairs of loaded models whose blocks have been seen to own the same unknowns.
     pub(super) numbered_alike: Cache<(ModelId, ModelId), ()>,
+    /// The numbers of the models that it has lately made from edits, by their names.
+    pub(super) edited_models: Cache<String, u64>,
 }
 
 impl Gateway {
@@ -143,6 +145,7 @@ impl Gateway {
             layouts: Cache::new(8),
             manifests: Cache::new(32),
             numbered_alike: Cache::new(64),
+            edited_models: Cache::new(256),
             handle,
         })
     }

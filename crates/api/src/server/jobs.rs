@@ -1,18 +1,14 @@
 //! Routes that submit, report on and end jobs.
 
-use std::{collections::BTreeSet, ops::ControlFlow, pin::pin, sync::Arc};
+use std::{collections::BTreeSet, ops::ControlFlow, sync::Arc};
 
 use axum::{
     Extension, Json,
-    extract::{Path, Query, State},
+    extract::{Path, Query, State, rejection::JsonRejection},
     response::{IntoResponse, Response},
 };
-use freewheel_layered::Departure;
-use freewheel_model::{Hash, Origin};
-use freewheel_protocol::{
-    self as protocol, Catalog, Guess, JobId, JobKind, JobOptions, JobSpec, JobState, KeyDigest, Making, ModelRecord,
-    Refusal, Reply, Request, Rhs, Role, job_key, keys,
-};
+use freewheel_model::Hash;
+use freewheel_protocol::{self as protocol, Catalog, JobId, KeyDigest, Reply, Request, Role, job_key, keys};
 use futures::FutureExt;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -21,16 +17,14 @@ use utoipa_axum::routes;
 use super::{
     Gateway, Routes, Worker,
     admission::Share,
-    anticipation::anticipate,
     gateway::ask,
     guard::still_contained,
-    rescues::{Target, unless_moving},
+    intake::{Intake, checked_key, for_the_cluster},
     watch,
 };
 use crate::{
     Client, Error, Result, blocking,
-    client::fresh_key,
-    json::{BeginUpload, Forced, Job, JobPage, Model, Recipe, Submission, Tombstone, Uploading},
+    json::{BeginUpload, Job, JobPage, JobRequest, Tombstone, Uploading},
 };
 
 /// So many jobs are listed without a turn.
@@ -127,7 +121,7 @@ async fn jobs(
 }
 
 /// Submits a job. It is acknowledged once its record is agreed and its data is on two machines.
-#[utoipa::path(post, path = "/v1/jobs", tag = "jobs", params(Watch, Live),
+#[utoipa::path(post, path = "/v1/jobs", tag = "jobs", params(Watch, Live), request_body = JobRequest,
     responses((status = 200, content((Job = "application/json"), (String = "text/event-stream")))))]
 async fn submit(
     State(gateway): Worker,
@@ -135,210 +129,33 @@ async fn submit(
     Query(Watch { watch }): Query<Watch>,
     Query(Live { live }): Query<Live>,
     share: Option<Extension<Share>>,
-    Json(submission): Json<Submission>,
+    request: Result<Json<JobRequest>, JsonRejection>,
 ) -> Result<Response> {
-    let target = Target::default();
-    let acknowledged = Box::pin(acknowledge(gateway.clone(), client, submission, target.clone()));
-    let acknowledged = unless_moving(gateway.clone(), target, acknowledged).inspect(|_| drop(share));
+    let Json(request) = request.map_err(refusal_of)?;
+    let intake = Intake::new(gateway.clone(), client);
+    let acknowledged = async move { Box::pin(intake.take_request(request)).await }.inspect(|_| drop(share));
     Ok(match watch {
         Some(true) => watch::events(gateway, still_contained(acknowledged), live == Some(true)),
         _ => Json(acknowledged.await?).into_response(),
     })
 }
 
-async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Submission, target: Target) -> Result<Job> {
-    let key = checked_key(&client, submission.key.get_or_insert_with(fresh_key))?;
-    submission.key = Some(key.clone());
-    if client.caller().is_some_and(|caller| caller.is_a_client) {
-        check_only_asks(&gateway, &submission).await?;
-    }
-    submission.note_original();
-    if !submission.edits.is_empty() {
-        submission.kind = submission.kind.max(Some(JobKind::WhatIf));
-    }
-    // The coordinator would refuse it too, but only after a model may have been made for it.
-    let (is_member, replaces) = (submission.member.is_some(), submission.replaces.map(JobId));
-    let follows = submission.follows;
-    let is_not_late = async {
-        if !is_member {
-            gateway.tombstone(&key).await?.check_not_late(&key, replaces, follows)?;
-        }
-        Ok(())
-    };
-    if !submission.conductivity.is_empty() && submission.changes.is_empty() && submission.needs_stored_rows() {
-        let (model, ()) = tokio::try_join!(target.note(gateway.model(&submission.model)), is_not_late)?;
-        return client.submit_scaled(&Model::from(&*model), submission).await;
-    }
-    let awaits_forcing = submission.forcing()?.is_some() && submission.rhs.is_none();
-    let has_edits = !submission.edits.is_empty() || submission.step.is_some() || submission.changes_variables();
-    if awaits_forcing && submission.stresses.is_some() && !is_member && !submission.changes_variables() {
-        return tokio::try_join!(submit_night(&gateway, &client, submission, &target), is_not_late)
-            .map(|(job, ())| job);
-    }
-    if has_edits || awaits_forcing {
-        let (model, ()) = tokio::try_join!(target.note(gateway.model_to_submit_on(&submission.model)), is_not_late)?;
-        let (model, layout) = (Model::from(&*model), gateway.layout(model.id).await?);
-        model.check_time(&layout, submission.time_step)?;
-        if has_edits || !submission.is_stored_step_of(&layout) {
-            return client.submit_edited(&model, submission).await;
-        }
-        submission.model = model.id.to_string();
-    }
-    let is_step = submission.step.is_some() || submission.time_step.is_some();
-    let has_uploads = submission.rhs.is_some() || submission.x0.is_some();
-    // Usually the name still means what it did, and the only trips between sites are the commit's own.
-    if let Some(model) = gateway.recent_model(&submission.model).await
-        && let Ok(spec) = spec(&gateway, submission.clone(), &model).await
-        && gateway.check_start(&client, submission.from_job, &model, is_step).await.is_ok()
-    {
-        let spec = JobSpec { is_by_name: submission.model == model.name, ..spec };
-        match gateway.change(&client, Request::Submit(spec)).await {
-            // A repeat of a job that is paused may be meant to move it, to what the name means now.
-            Ok(Reply::Job(job)) if job.state != JobState::Paused => return Ok(Job::from(&*job)),
-            Err(
-                refusal @ (Refusal::Unavailable
-                | Refusal::Unwitnessed
-                | Refusal::Storage(_)
-                | Refusal::UploadExpired
-                | Refusal::Forbidden(_)),
-            ) => {
-                return Err(refusal.into());
-            }
-            // What was uploaded has gone with the draft, and asking again would be told only that.
-            Err(refusal @ (Refusal::Defect(_) | Refusal::TooLarge(_))) if has_uploads => return Err(refusal.into()),
-            _ => {}
-        }
-    }
-    let model = target.note(gateway.model(&submission.model)).await?;
-    gateway.check_start(&client, submission.from_job, &model, is_step).await?;
-    let mut spec = spec(&gateway, submission, &model).await?;
-    match (gateway.change(&client, Request::Submit(spec.clone())).await, &mut spec.guess) {
-        (Ok(Reply::Job(job)), _) => return Ok(Job::from(&*job)),
-        (Err(Refusal::ManifestWanted(result)), Guess::Result { manifest, .. }) => {
-            *manifest = Some(gateway.manifest(result, model.id).await?);
-        }
-        (Err(Refusal::ResultElsewhere { is_spare }), &mut Guess::Result { job, .. }) => {
-            let copy = Box::pin(client.carry(job.0, model.id.0, &key, is_spare)).await?;
-            spec.guess = Guess::Carried { job, copy: copy.map(Into::into) };
-        }
-        (answer, _) => drop(answer?),
-    }
-    ask!(gateway for client, Request::Submit(spec), Reply::Job(job) => Job::from(&*job))
-}
-
-/// Refuses what only a worker may say of a job, since the record would vouch for it unchecked.
-async fn check_only_asks(gateway: &Gateway, submission: &Submission) -> Result<()> {
-    let refusal = |field| Err(Error::invalid(format!("`{field}` is for the cluster to fill in")));
-    if let Some(field) = submission.field_of_the_clusters() {
-        refusal(field)
-    } else if submission.stresses.is_some() && submission.rhs.is_some() {
-        Err(Error::invalid("give only one of stresses and rhs"))
-    } else if let Some(member) = submission.member
-        && gateway.series(member.series, &[]).await?.spec.making() != Making::Sent
-    {
-        refusal("member")
-    } else if submission.rhs.is_some()
-        && gateway.layout(gateway.model(&submission.model).await?.id).await?.takes_no_other_values()
-    {
-        Err(Origin::misfit().into())
-    } else {
-        Ok(())
-    }
-}
-
-/// It is begun on the model that the name has lately meant, while the name is read afresh.
-async fn submit_night(gateway: &Arc<Gateway>, client: &Client, submission: Submission, target: &Target) -> Result<Job> {
-    let on = async |model: Arc<ModelRecord>| {
-        Model::from(&*model).check_time(&*gateway.layout(model.id).await?, submission.time_step)?;
-        let spec = spec(gateway, Submission { stresses: None, ..submission.clone() }, &model).await.ok();
-        let head_start = fresh_key();
-        let _anticipation = spec.zip(submission.forcing()?).filter(|_| gateway.is_served()).map(|(spec, forcing)| {
-            let departure = Departure { forcing: Some(forcing), ..Departure::default() };
-            let recipe = Recipe::Forced(
-                Forced { grown: None, model: model.id.0, departure, marks: Vec::new() },
-                submission.edits.clone(),
-            );
-            anticipate(gateway, client, spec, &recipe, &head_start)
-        });
-        client.clone().with_head_start(head_start).submit_edited(&Model::from(&*model), submission.clone()).await
-    };
-    let mut read = pin!(target.note(gateway.model_to_submit_on(&submission.model)));
-    let Some(recent) = gateway.recent_model(&submission.model).await else { return on(read.await?).await };
-    let mut attempt = Box::pin(on(recent.clone()));
-    let (outcome, model) = tokio::select! {
-        outcome = &mut attempt => (Some(outcome), read.await),
-        model = &mut read => (None, model),
-    };
-    match (outcome, model) {
-        (Some(Ok(job)), _) if job.state != JobState::Paused.into() => Ok(job),
-        (_, Err(error)) => Err(error),
-        (_, Ok(model)) if model.id != recent.id => {
-            drop(attempt);
-            on(model).await
-        }
-        (Some(outcome), _) => outcome,
-        (None, _) => attempt.await,
-    }
-}
-
-async fn spec(gateway: &Gateway, mut submission: Submission, model: &ModelRecord) -> Result<JobSpec> {
-    let layout = gateway.layout(model.id).await?;
-    Model::from(model).check_time(&layout, submission.time_step)?;
-    let tolerance = submission.check_options()?;
-    if submission.is_stored_step_of(&layout) {
-        submission.time_step = None;
-    }
-    let gallery = submission.take_gallery(&model.into())?;
-    let forcing = submission.forcing()?;
-    let Submission { key, rhs, from_job, x0, time_limit_s, method, audit, member, inactive_wells, .. } = submission;
-    let rhs = match (rhs, forcing) {
-        (Some(upload), Some(forcing)) => Rhs::Forced(upload.into(), forcing),
-        (Some(upload), None) => Rhs::Uploaded(upload.into()),
-        (None, _) => gallery.map_or(Rhs::Model, Rhs::Gallery),
-    };
-    let guess = match (from_job, x0) {
-        (None, None) if member.is_some() && rhs.is_of_a_time_step() => Guess::Predecessor,
-        (None, None) => Guess::Zero,
-        (Some(job), None) => Guess::Result { job: JobId(job), manifest: None },
-        (None, Some(upload)) => Guess::Uploaded(upload.into()),
-        _ => return Err(Error::invalid("give only one of from_job and x0")),
-    };
-    let (status_share, priority) = (submission.status_share, submission.priority.unwrap_or_default());
-    let options =
-        JobOptions { tolerance, time_limit_s, status_share, method, audit, priority, keep_last: submission.keep_last };
-    let original = submission.original.map(Into::into);
-    let (key, replaces) = (key.unwrap_or_default(), submission.replaces.map(JobId));
-    let (matrix, changes) = (submission.matrix, submission.changed.map(|it| it.recorded().into()));
-    let timetable = submission.timetable.map(|it| serde_json::json!(it).to_string().into());
-    let departs = matrix.is_some() || changes.is_some() || timetable.is_some();
-    let varied_blocks = submission.varied_blocks.unwrap_or(0);
-    let departure = departs.then(|| protocol::Departure { matrix, varied_blocks, changes, timetable }.into());
-    Ok(JobSpec {
-        departure,
-        original,
-        is_by_name: false,
-        kind: submission.kind.unwrap_or_default(),
-        key,
-        model: model.id,
-        rhs,
-        guess,
-        options,
-        member,
-        replaces,
-        follows: submission.follows,
-        inactive_wells,
-    })
-}
-
-/// Returns it as it is recorded.
-fn checked_key(client: &Client, key: &str) -> Result<String> {
-    let user = client.user_name();
-    let fits = (1..=200).contains(&job_key::shown(key, user).len()) && !key.contains(char::is_control);
-    if fits {
-        Ok(job_key::recorded(key, user))
-    } else {
-        Err(Error::invalid("a job's key must be 1 to 200 printable characters"))
-    }
+/// Whoever copies a job's status into a request is told why some of its fields will not do.
+fn refusal_of(rejection: JsonRejection) -> Error {
+    const OF_THE_CLUSTER: [&str; 9] = [
+        "stresses_hash",
+        "changed",
+        "inactive_wells",
+        "is_from_initial_heads",
+        "matrix",
+        "original",
+        "past",
+        "stores",
+        "timetable",
+    ];
+    let why = rejection.body_text();
+    let field = OF_THE_CLUSTER.into_iter().find(|field| why.contains(&format!("target type: {field}: ")));
+    field.map_or(Error::invalid(why), for_the_cluster)
 }
 
 /// A job's status, read linearizably.
@@ -397,7 +214,7 @@ async fn tombstone(
 }
 
 impl Gateway {
-    async fn tombstone(&self, key: &str) -> Result<Catalog> {
+    pub(super) async fn tombstone(&self, key: &str) -> Result<Catalog> {
         self.read_together([KeyDigest::of(key), protocol::Change::ForgottenJob.digest()].map(keys::tombstone).into())
             .await
     }

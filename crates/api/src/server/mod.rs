@@ -15,6 +15,7 @@ mod flows;
 mod follows;
 mod gateway;
 mod guard;
+mod intake;
 mod jobs;
 mod last;
 mod layered;

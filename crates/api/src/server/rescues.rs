@@ -14,12 +14,12 @@ use freewheel_protocol::{
 use futures::future::try_join_all;
 use tokio::time::sleep;
 
-use super::{Gateway, rights::within};
+use super::{Gateway, intake::Intake, rights::within};
 use crate::{
     Client, Error, Progress, Result,
     caller::Caller,
     hedge,
-    json::{Copied, Job, Pinned, Submission},
+    json::{Copied, Job, JobRequest, Pinned},
 };
 
 /// The model that a submission found under its name. The name may pass to a twin at any moment, so no other read of it
@@ -66,11 +66,11 @@ pub(super) async fn relocate(gateway: &Arc<Gateway>, client: &Client, model: Mod
 
 pub(super) async fn resubmit(gateway: &Arc<Gateway>, client: &Client, twin: ModelId, original: &str) -> ChoreOutcome {
     let repeat = async {
-        let original: Submission = serde_json::from_str(original).map_err(Error::invalid)?;
+        let original: JobRequest = serde_json::from_str(original).map_err(Error::invalid)?;
         let job = client.jobs_with_key(original.key.as_deref().unwrap_or_default()).await?.pop();
         let client = as_its_owner(client, job.and_then(|job| job.user));
-        within(gateway.rights_of(&client), client.submit_stored(&Submission { model: twin.to_string(), ..original }))
-            .await
+        let submission = JobRequest { model: twin.to_string(), ..original }.into();
+        within(gateway.rights_of(&client), Intake::see_through(gateway, &client, &submission)).await
     };
     outcome(repeat.await)
 }
@@ -92,6 +92,7 @@ pub(super) async fn carry(gateway: &Arc<Gateway>, client: &Client, twin: ModelId
             key: job.key.clone(),
             model: twin,
             rhs,
+            problem: job.problem,
             guess,
             options: job.options,
             kind: job.kind.unwrap_or_default(),

@@ -9,6 +9,7 @@ use axum::{
     extract::{Path, Query, State},
 };
 use freewheel_model::{Hash, Layout, Origin};
+use freewheel_problem::Submission;
 use freewheel_protocol::{
     Catalog, JobId, ModelId, ModelRecord, SeriesRecord, SeriesRequest, SeriesSpec, SeriesState, keys,
 };
@@ -17,8 +18,8 @@ use utoipa_axum::routes;
 use super::{Gateway, Routes, Worker};
 use crate::{
     Client, Error, ErrorKind, Result,
-    client::count_steps,
-    json::{Follows, Inputs, Plan, SeriesPlan, Simulation, Survey},
+    client::{PastOrder, count_steps},
+    json::{Follows, Inputs, Past, Plan, SeriesPlan, Simulation, Survey},
 };
 
 pub(super) fn routes() -> Routes {
@@ -104,7 +105,11 @@ async fn start(
     }
     // The first step would refuse such heads too, but only after the earlier simulation had given way.
     if old.is_some_and(|old| same.is_none() && !old.spec.needs_its_client()) {
-        Box::pin(client.rehearse_past(&plan.member(0, from_job), &layout)).await?;
+        let Submission { past, stores, .. } = Submission::of_member(&plan, 0, from_job);
+        if let Some(past @ (Past::Job(_) | Past::Store(_))) = &past {
+            let order = PastOrder { past, stores: &stores, changed: &Default::default() };
+            Box::pin(client.rehearse_past(model.id.0, order, &layout)).await?;
+        }
     }
     if let Some(job) = only_way_on.filter(|_| same.is_none()) {
         let advice = match starts_from == Some(job) {

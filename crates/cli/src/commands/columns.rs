@@ -4,7 +4,7 @@ use std::{path::Path, time::Instant};
 
 use freewheel_api::{
     Client, Vectors,
-    json::{Job, Submission, Which},
+    json::{Job, JobRequest, Which},
 };
 use freewheel_model::{Columns, Vector, VectorWriter};
 use freewheel_protocol::JobKind;
@@ -24,7 +24,7 @@ const AT_ONCE: usize = 8;
 pub struct ColumnJobs<'a> {
     pub client: &'a Client,
     pub columns: Columns,
-    pub usual: Submission,
+    pub usual: JobRequest,
     pub x0: Option<Vector>,
     pub started: Instant,
 }
@@ -86,11 +86,11 @@ impl ColumnJobs<'_> {
         Ok(Exit::Done)
     }
 
-    async fn input(&self, column: usize) -> Result<(Submission, Vectors)> {
+    async fn input(&self, column: usize) -> Result<(JobRequest, Vectors)> {
         let (columns, key) = (self.columns.clone(), self.usual.key.as_ref().map(|key| key_of_column(key, column)));
         let rhs = blocking(move || Ok(columns.column(column)?)).await?;
         Ok((
-            Submission { key, kind: Some(JobKind::Member), ..self.usual.clone() },
+            JobRequest { key, kind: Some(JobKind::Member), ..self.usual.clone() },
             Vectors { rhs: Some(rhs), x0: self.x0.clone() },
         ))
     }

@@ -11,7 +11,7 @@ use std::{
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use freewheel_api::{
     Client, Cut, Destination, ErrorKind, FileOrder, Source, TimeSlot, Vectors,
-    json::{Job, Submission, Which},
+    json::{Job, JobRequest, Which},
 };
 use freewheel_layered::{
     results::{Content, Format},
@@ -261,7 +261,7 @@ impl Gradient {
     }
 
     /// The job whose heads the gradient is taken at, and the cluster that has it.
-    async fn forward(&self, usual: &Submission, objective: &Objective) -> Result<(ManuallyDrop<Client>, Job)> {
+    async fn forward(&self, usual: &JobRequest, objective: &Objective) -> Result<(ManuallyDrop<Client>, Job)> {
         if let Some(job) = number_in(&self.source) {
             if self.blocks.is_some() {
                 return Err(Failure::bad_input("--blocks is for a store; a job's model is cut already"));
@@ -282,7 +282,7 @@ impl Gradient {
             let Some((store, slot)) = self.store_of(at, &asked, &parameters)? else { break };
             store.check_here(layout.grid.expect("a store's model is a grid"), Some(slot)).await?;
         }
-        let job = client.run(Submission { method: None, ..usual.clone() }, &Vectors::default(), false, |_| {}).await?;
+        let job = client.run(JobRequest { method: None, ..usual.clone() }, &Vectors::default(), false, |_| {}).await?;
         Ok((client, job))
     }
 }

@@ -8,7 +8,7 @@ use std::{
 
 use freewheel_api::{
     Client, Vectors,
-    json::{Estimate, Job, JobPage, JobState, Loss, Submission},
+    json::{Estimate, Job, JobPage, JobRequest, JobState, Loss},
 };
 use freewheel_layered::Change;
 use serde::Serialize;
@@ -61,19 +61,19 @@ pub struct Submit {
     #[command(flatten)]
     job: JobOptions,
     /// Start from this job's result. `last` is the model's newest certified job that is yours or a night
-    // Off by default: see `Submission::from_job` in crates/wire/src/json/submission.rs.
+    // Off by default: see `JobRequest::from_job` in crates/wire/src/json/request.rs.
     #[arg(long, value_name = "JOB", conflicts_with = "x0")]
     from_job: Option<FromJob>,
     /// Once certified, delete the older jobs of its kind on this model that also had this option, except the newest N results
-    // Off by default: see `Submission::keep_last` in crates/wire/src/json/submission.rs.
+    // Off by default: see `JobRequest::keep_last` in crates/wire/src/json/request.rs.
     #[arg(long, value_name = "N")]
     keep_last: Option<NonZeroU32>,
     /// Submitting again with the same key gives the same job
-    // Off by default: see `Submission::key` in crates/wire/src/json/submission.rs.
+    // Off by default: see `JobRequest::key` in crates/wire/src/json/request.rs.
     #[arg(long)]
     key: Option<String>,
     /// Store the vector of every reported snapshot, so that the reports can be checked too
-    // Off by default: see `Submission::audit` in crates/wire/src/json/submission.rs.
+    // Off by default: see `JobRequest::audit` in crates/wire/src/json/request.rs.
     #[arg(long)]
     audit: bool,
     /// Follow the job to its end
@@ -115,7 +115,7 @@ impl Submit {
         }
         let stresses = stresses.as_deref().map(store_path).transpose()?;
         let submission =
-            Submission { key, night, gallery, stresses, edits, changes, keep_last, audit, ..job.submission(&model)? };
+            JobRequest { key, night, gallery, stresses, edits, changes, keep_last, audit, ..job.submission(&model)? };
         let mut vectors = Vectors::default();
         if rhs.is_some() || job.x0.is_some() {
             let stored = client.model(&model).await?;

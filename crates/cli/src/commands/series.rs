@@ -4,7 +4,7 @@ use std::{mem::ManuallyDrop, path::PathBuf, time::Instant};
 
 use freewheel_api::{
     Client, Cut, Heard,
-    json::{Job, Observation, Submission},
+    json::{Job, JobRequest, Observation},
 };
 use freewheel_layered::Change;
 
@@ -59,7 +59,7 @@ pub struct Series {
     #[command(flatten)]
     form: Form,
     /// Start from this job's result, or from the `last` certified one [default: first solve the model as it is]
-    // Off by default: see `Submission::from_job` in crates/wire/src/json/submission.rs.
+    // Off by default: see `JobRequest::from_job` in crates/wire/src/json/request.rs.
     #[arg(long, value_name = "JOB")]
     from_job: Option<FromJob>,
     /// Write a row for each member, with its outcome and the values that are observed
@@ -97,7 +97,7 @@ impl Series {
         };
         let mut hearer = Hearer::new(&client, Some(&self.keeping), self.table.as_deref(), started, output)?;
         let from_job = if let Some(FromJob::Number(job)) = self.from_job { Some(job) } else { None };
-        let (usual, from_last) = (Submission { from_job, ..usual }, matches!(self.from_job, Some(FromJob::Last)));
+        let (usual, from_last) = (JobRequest { from_job, ..usual }, matches!(self.from_job, Some(FromJob::Last)));
         let run = client.open_series(usual, from_last, &series, self.keeping.afterwards(self.here)).await?;
         self.keeping.check_may_write(run.names().map(|name| (name, None)))?;
         self.keeping.check_spares_the_past(&client, run.names(), from_job).await?;
@@ -154,7 +154,7 @@ impl Series {
         Ok(series)
     }
 
-    async fn load_here(&self, usual: Submission) -> Result<(ManuallyDrop<Client>, Submission)> {
+    async fn load_here(&self, usual: JobRequest) -> Result<(ManuallyDrop<Client>, JobRequest)> {
         let input = InputOptions::new(self.model.clone().into(), self.rhs.clone(), self.form.clone());
         let (steps, source) = (Steps::new("reading"), input.open(None).await?);
         if self.rhs.is_some() && !matches!(source, freewheel_api::Source::System(_)) {
@@ -163,6 +163,6 @@ impl Series {
         let client = embedded(&source, Cut::default(), None)?;
         let model = client.load("system", source, Cut::default(), &steps.begin("cutting")).await?;
         model.warning.iter().for_each(|warning| steps.aside(|| display::warn(warning)));
-        Ok((client, Submission { model: model.name, ..usual }))
+        Ok((client, JobRequest { model: model.name, ..usual }))
     }
 }

@@ -149,7 +149,7 @@ impl Simulate {
         let (times, timetable) = (&model.summary.times, model.summary.timetable());
         let every = |every: u32| (every - 1..times.len() as u32).step_by(every as usize).collect();
         let plan = Plan {
-            each: json::Submission { from_job: self.from_job, ..usual },
+            each: json::JobRequest { from_job: self.from_job, ..usual },
             from_heads: self.from_heads.as_deref().map(store_path).transpose()?,
             keep: self.keep.clone().or(self.keep_every.map(every)).or(self.keep_last.then(Vec::new)),
             ..Plan::default()
@@ -337,9 +337,9 @@ impl Simulate {
 }
 
 /// The plan with the time limit and the status share of `pace`.
-fn at_each_priority(plan: &Plan, pace: &json::Submission) -> impl Iterator<Item = Plan> {
-    let json::Submission { time_limit_s, status_share, .. } = *pace;
-    let each = move |priority| json::Submission { priority, time_limit_s, status_share, ..plan.each.clone() };
+fn at_each_priority(plan: &Plan, pace: &json::JobRequest) -> impl Iterator<Item = Plan> {
+    let json::JobRequest { time_limit_s, status_share, .. } = *pace;
+    let each = move |priority| json::JobRequest { priority, time_limit_s, status_share, ..plan.each.clone() };
     Priority::ALL.map(Some).into_iter().chain([None]).map(move |priority| Plan { each: each(priority), ..plan.clone() })
 }
 

@@ -196,6 +196,9 @@ pub struct JobRecord {
     pub member: Option<Membership>,
     /// In a time step this is its forcing, to which the blocks add the water that was in storage.
     pub rhs: Dataset,
+    /// See [`JobSpec::problem`]. Up to format 11 it was not recorded.
+    #[serde(default)]
+    pub problem: Option<crate::ProblemId>,
     /// If the right-hand side was generated, and so can be again.
     pub rhs_gallery: Option<Gallery>,
     /// What the right-hand side was made from, if it came from Zarr and is not the model's own.
@@ -360,6 +363,7 @@ impl JobRecord {
             kind: None,
             member: spec.member,
             rhs,
+            problem: spec.problem,
             rhs_gallery: None,
             inactive_wells: spec.inactive_wells.clone(),
             forcing: if let crate::Rhs::Forced(_, forcing) = &spec.rhs { Some(forcing.clone()) } else { None },

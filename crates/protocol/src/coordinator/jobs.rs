@@ -55,7 +55,8 @@ impl Coordinator {
         }
         let Some(job) = self.job_with_key(&spec.key) else { return self.draft_job(now, spec, sites).map(|_| None) };
         let (id, verdict) = (job.id, self.is_repeat(spec, &model, job).then_some(()).ok_or_else(|| key_is_taken(job)));
-        if verdict.is_ok() && self.is_moved_by(job, spec, sites) {
+        // Its reports and any matrix of its own are of the bytes that it has, so it moves only with those.
+        if verdict.is_ok() && self.has_same_rhs(&spec.rhs, &model, job) && self.is_moved_by(job, spec, sites) {
             return self.draft_move(now, id, spec, sites);
         }
         let Some(draft) = self.drafts.jobs.get_mut(&id) else {
@@ -79,6 +80,7 @@ impl Coordinator {
             key: _,
             model: _,
             rhs,
+            problem,
             guess,
             options,
             member,
@@ -90,12 +92,7 @@ impl Coordinator {
             is_by_name: _,
             inactive_wells,
         } = spec;
-        let same_rhs = match rhs {
-            // A twin that a later build assembled has its own bytes for the same forcing.
-            Rhs::Model => self.ledger.wanted.models.get(&job.model).map_or(model, |its| its).rhs.hash == job.rhs.hash,
-            Rhs::Gallery(gallery) => job.rhs_gallery.as_ref() == Some(gallery),
-            Rhs::Uploaded(upload) | Rhs::Forced(upload, _) => upload.pinned().hash == job.rhs.hash,
-        };
+        let same_problem = problem.is_some() && *problem == job.problem || self.has_same_rhs(rhs, model, job);
         let its_guess = job.guess.map(|guess| guess.hash).or(job.former_guess);
         let same_guess = match guess {
             Guess::Zero => its_guess.is_none() && job.from_job.is_none(),
@@ -109,12 +106,22 @@ impl Coordinator {
         // A step's reduction gives way to rounding, which a record of format 8 does not say.
         let [asked, recorded] =
             [*options, job.options].map(|it| crate::JobOptions { tolerance: it.tolerance.of_a_time_step(), ..it });
-        same_rhs
+        same_problem
             && same_guess
             && same_wells
             && (asked, *member) == (recorded, job.member)
             && rhs.is_of_a_time_step() == job.is_time_step()
             && (job.model == model.id || self.stands_for(model.id, job.model))
+    }
+
+    /// Equal bytes are equal equations, however they were asked for.
+    fn has_same_rhs(&self, rhs: &Rhs, model: &ModelRecord, job: &JobRecord) -> bool {
+        match rhs {
+            // A twin that a later build assembled has its own bytes for the same forcing.
+            Rhs::Model => self.ledger.wanted.models.get(&job.model).map_or(model, |its| its).rhs.hash == job.rhs.hash,
+            Rhs::Gallery(gallery) => job.rhs_gallery.as_ref() == Some(gallery),
+            Rhs::Uploaded(upload) | Rhs::Forced(upload, _) => upload.pinned().hash == job.rhs.hash,
+        }
     }
 
     /// Whoever submits a job again may be able to restore rows that it has lost, so the answer must tell of them.

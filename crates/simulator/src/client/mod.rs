@@ -56,7 +56,7 @@ pub enum Source {
 
 impl Order {
     /// Without its vectors.
-    fn plain_spec(&self, model: ModelId) -> JobSpec {
+    pub(crate) fn plain_spec(&self, model: ModelId) -> JobSpec {
         let (key, options, member) = (self.key.clone(), self.options, self.member);
         JobSpec {
             key,
@@ -72,6 +72,7 @@ impl Order {
             kind: Default::default(),
             inactive_wells: None,
             departure: None,
+            problem: None,
         }
     }
 }

@@ -11,7 +11,7 @@ use serde_json::json;
 use utoipa::ToSchema;
 
 use super::{
-    Conductivity, Fitted, Job, JobState, Model, Observation, Shortfall, SimulationState, Submission, multipliers,
+    Conductivity, Fitted, Job, JobRequest, JobState, Model, Observation, Shortfall, SimulationState, multipliers,
 };
 use crate::{Error, Result};
 
@@ -20,7 +20,7 @@ use crate::{Error, Result};
 #[serde(deny_unknown_fields)]
 pub struct BatchPlan {
     /// The model, the tolerances and other options of every member, and the job from whose result they all start.
-    pub each: Submission,
+    pub each: JobRequest,
     /// Each has any of `name`, `edits`, `conductivity`, `changes`, `night` and `stresses`, as a submission does. If each has a
     /// `duration`, they are time steps, and each starts from the one before.
     #[schema(value_type = Vec<Object>)]
@@ -46,7 +46,7 @@ pub struct BatchPlan {
     pub revision: Option<Hash>,
     /// Start from the model's newest certified job. The cluster fills in `each.from_job` when the batch is first begun, and
     /// the same plan is the same batch whatever has been certified since.
-    // Off by default: see `Submission::from_job` in crates/wire/src/json/submission.rs.
+    // Off by default: see `JobRequest::from_job` in crates/wire/src/json/request.rs.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub from_last: bool,
     /// Any text. Plans that differ in it are different batches, which share no job, so deleting one leaves the other whole.
@@ -188,13 +188,6 @@ impl Scenario {
             .chain(&self.stresses)
     }
 
-    /// `pinned` has the hashes of all the stores of its series.
-    pub fn submission(&self, usual: &Submission, pinned: &BTreeMap<String, Hash>) -> Submission {
-        let Self { edits, conductivity, changes, night, stresses, .. } = self.clone();
-        let stores = self.stores().filter_map(|path| Some((path.clone(), *pinned.get(path)?))).collect();
-        Submission { edits, conductivity, changes, night, stresses, stores, ..usual.clone() }
-    }
-
     /// Whether a model that was made for this one, with this difference from its parent, serves the other too.
     pub fn shares_model_with(&self, other: &Self, difference: Difference) -> bool {
         let [own, theirs] = [self, other].map(|member| member.edits.iter().filter(|edit| edit.changes_matrix()));
@@ -267,7 +260,7 @@ impl BatchPlan {
                 "members that start from a job's heads do not read initial_head, so they cannot change it; leave out \
                  the job or that change",
             ))
-        } else if json!(self.each) != json!(Submission { from_job: self.each.from_job, ..self.each.options_only() }) {
+        } else if json!(self.each) != json!(JobRequest { from_job: self.each.from_job, ..self.each.options_only() }) {
             Err(Error::invalid("all members of a batch share only a model, tolerances, options and `from_job`"))
         } else if let Err(flaw) = self.check_steps(model, layout) {
             Err(flaw)

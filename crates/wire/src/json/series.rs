@@ -4,12 +4,12 @@ use std::io;
 
 use freewheel_layered::SavedHeads;
 use freewheel_model::{Editor, Hash, Layout, TimeStep};
-use freewheel_protocol::{Conduct, JobId, Keep, Making, Member, SeriesNews, SeriesRecord, SeriesSpec};
+use freewheel_protocol::{Conduct, Keep, Making, Member, SeriesNews, SeriesRecord, SeriesSpec};
 use serde::{Deserialize, Serialize};
 use serde_json::{Serializer, Value, json, ser::Formatter};
 use utoipa::{IntoParams, ToSchema};
 
-use super::{BatchMember, BatchPlan, Extract, Model, Observation, Plan, Scenario, SimulationState, Submission};
+use super::{BatchMember, BatchPlan, Extract, JobRequest, Model, Observation, Plan, Scenario, SimulationState};
 use crate::{Error, Result};
 
 /// Is in the name of every batch. It must rise whenever the same members
@@ -131,32 +131,6 @@ impl SeriesPlan {
             },
         }
     }
-
-    /// `input` is the job that the coordinator has it start from. Up to format 4, only the plan of a batch named that.
-    pub fn member(&self, index: u32, input: Option<JobId>) -> Submission {
-        let from_job = input.map(|job| job.0);
-        let member = match self {
-            Self::Simulation(plan) => {
-                let (past, stores) = (plan.past().filter(|_| index == 0 && input.is_none()), plan.stores.clone());
-                Submission { time_step: Some(index), from_job, past, stores, ..plan.each.clone() }
-            }
-            Self::Batch(plan) => {
-                let (scenario, is_first) = (plan.scenario(index), index.is_multiple_of(plan.steps_per_member()));
-                let from_job = from_job.or(plan.each.from_job.filter(|_| is_first));
-                Submission {
-                    from_job,
-                    time_step: plan.time_step(index),
-                    step: plan.step(scenario),
-                    ..scenario.submission(&plan.each, &plan.stores)
-                }
-            }
-        };
-        if member.needs_initial_heads() {
-            Submission { past: Some(super::Past::InitialHeads), ..member }
-        } else {
-            member
-        }
-    }
 }
 
 impl BatchPlan {
@@ -188,17 +162,17 @@ impl BatchPlan {
         Some((self.scenario(index).name((index / self.steps_per_member()) as usize), self.time_step(index)?))
     }
 
-    fn time_step(&self, index: u32) -> Option<u32> {
+    pub fn time_step(&self, index: u32) -> Option<u32> {
         self.steps.map(|_| index % self.steps_per_member())
     }
 
-    fn step(&self, member: &Scenario) -> Option<TimeStep> {
+    pub fn step(&self, member: &Scenario) -> Option<TimeStep> {
         member.duration.map(|duration| TimeStep { duration, storage: self.storage.clone() })
     }
 
     /// The same for every plan that asks for the same batch.
     pub fn without_wishes(&self) -> Self {
-        let each = Submission { from_job: self.each.from_job.filter(|_| !self.from_last), ..self.each.clone() };
+        let each = JobRequest { from_job: self.each.from_job.filter(|_| !self.from_last), ..self.each.clone() };
         let discards = self.discards && self.has_steps();
         Self { each, discards, spared: Vec::new(), again: Vec::new(), is_awaited: false, ..self.clone() }
     }

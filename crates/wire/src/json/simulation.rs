@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use utoipa::ToSchema;
 
-use super::{Inputs, SeriesPlan, Submission, Survey, hash_of_files};
+use super::{Inputs, JobRequest, SeriesPlan, Survey, hash_of_files};
 use crate::{Error, Result};
 
 /// What is asked for.
@@ -17,7 +17,7 @@ use crate::{Error, Result};
 pub struct Plan {
     /// The model, and the tolerance and other options of every step. With `from_job`, the first step starts from that job's
     /// heads, and not from the store's `initial_head`.
-    pub each: Submission,
+    pub each: JobRequest,
     /// The steps whose results stay stored, counted from 0. The last always stays, and by default all do.
     // It gains the disk that the other steps would take, and a kept step still has its budget (journal/simulations.md).
     // It is off by default because it deletes results. Turn it on for a long run of which only some times are wanted.
@@ -114,7 +114,7 @@ impl Plan {
     pub fn check(&self, steps: usize) -> Result<()> {
         self.each.check_options()?;
         let is_wrong = |keep: &Vec<u32>| keep.len() > steps || keep.iter().any(|&step| step as usize >= steps);
-        if json!(self.each) != json!(Submission { from_job: self.each.from_job, ..self.each.options_only() }) {
+        if json!(self.each) != json!(JobRequest { from_job: self.each.from_job, ..self.each.options_only() }) {
             Err(Error::invalid(
                 "a simulation's steps take a model, tolerances and options, but no key, vectors or edits",
             ))
@@ -144,7 +144,7 @@ impl Plan {
     pub fn continues(&self, other: &Self, steps: u32) -> bool {
         let first_steps = |plan: &Self| {
             let keep = plan.keep.as_ref().map(|all| all.iter().copied().filter(|step| step + 1 < steps).collect());
-            let each = Submission { atol: plan.each.atol.filter(|&atol| atol != 0.0), ..plan.each.clone() };
+            let each = JobRequest { atol: plan.each.atol.filter(|&atol| atol != 0.0), ..plan.each.clone() };
             json!(Self { each, keep, sent: None, ..plan.clone() })
         };
         first_steps(self) == first_steps(other)
@@ -152,8 +152,8 @@ impl Plan {
 
     /// Without the options that say only how soon its steps are solved, and not what they must come to.
     pub fn without_pace(&self) -> Self {
-        let Submission { priority, time_limit_s, status_share, .. } = Submission::default();
-        Self { each: Submission { priority, time_limit_s, status_share, ..self.each.clone() }, ..self.clone() }
+        let JobRequest { priority, time_limit_s, status_share, .. } = JobRequest::default();
+        Self { each: JobRequest { priority, time_limit_s, status_share, ..self.each.clone() }, ..self.clone() }
     }
 
     /// Whether a step is kept even if it is not the last.

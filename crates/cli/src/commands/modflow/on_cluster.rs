@@ -5,7 +5,7 @@
 
 use freewheel_api::{
     Client, Cut, Progress, Source, Vectors,
-    json::{Submission, Which},
+    json::{JobRequest, Which},
 };
 use freewheel_model::{System, Vector};
 use freewheel_modflow::{CsrView, Elsewhere, Error};
@@ -76,7 +76,7 @@ async fn solve(client: &Client, name: &str, model: &mut Option<(String, u64)>, p
         }
     };
     let Some((id, unknowns)) = model.clone() else { return Ok(None) };
-    let submission = Submission { model: id, rtol: Some(REDUCTION), ..Submission::default() };
+    let submission = JobRequest { model: id, rtol: Some(REDUCTION), ..JobRequest::default() };
     let job = client.run_or_give_up(submission, &Vectors { rhs, x0: None }).await?;
     let correction = match job.certified {
         true => Some(client.reader(job.id, Which::default()).await?.values(0..unknowns).await?),

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
-use freewheel_api::json::Submission;
+use freewheel_api::json::JobRequest;
 use freewheel_certificate::Norm;
 use freewheel_iteration::Method;
 use freewheel_protocol::Priority;
@@ -27,40 +27,40 @@ pub struct JobOptions {
     #[arg(long, value_parser = PossibleValuesParser::new(["two", "max"]).map(|name| if name == "max" { Norm::Max } else { Norm::Two }))]
     norm: Option<Norm>,
     /// Certify that no unknown is further than this from the exact solution
-    // Off by default: see `Submission::max_error` in crates/wire/src/json/submission.rs.
+    // Off by default: see `JobRequest::max_error` in crates/wire/src/json/request.rs.
     #[arg(long, value_name = "E", allow_hyphen_values = true)]
     max_error: Option<f64>,
     /// A starting guess (.npy or .mtx)
-    // Off by default: see `Submission::from_job` in crates/wire/src/json/submission.rs.
+    // Off by default: see `JobRequest::from_job` in crates/wire/src/json/request.rs.
     #[arg(long, value_name = "FILE")]
     pub x0: Option<PathBuf>,
     /// End as not certified after running this long
-    // Off by default: see `Submission::time_limit_s` in crates/wire/src/json/submission.rs.
+    // Off by default: see `JobRequest::time_limit_s` in crates/wire/src/json/request.rs.
     #[arg(long, value_name = "SECONDS", allow_hyphen_values = true)]
     time_limit: Option<f64>,
     /// The share of compute for status reports, checkpoints and noticing a stall [default: 0.0125]
     #[arg(long, value_name = "SHARE")]
     status_share: Option<f64>,
     /// Use this method and no other [default: the boldest that works]
-    // Off by default: see `Submission::method` in crates/wire/src/json/submission.rs.
+    // Off by default: see `JobRequest::method` in crates/wire/src/json/request.rs.
     #[arg(long, value_parser = PossibleValuesParser::new(Method::ALL.map(listed)).try_map(|name| name.parse::<Method>()))]
     method: Option<Method>,
     /// On a cluster, start before jobs of a lower priority, and leave them little of the processors [default: normal]
-    // Off by default: see `Submission::priority` in crates/wire/src/json/submission.rs.
+    // Off by default: see `JobRequest::priority` in crates/wire/src/json/request.rs.
     #[arg(long, value_parser = PossibleValuesParser::new(Priority::ALL.map(Priority::name)).try_map(|name| name.parse::<Priority>()))]
     priority: Option<Priority>,
 }
 
 impl JobOptions {
     /// Checked here as well as by the server, so that a slip shows before any work is done.
-    pub fn submission(&self, model: &str) -> Result<Submission> {
+    pub fn submission(&self, model: &str) -> Result<JobRequest> {
         let Self { rtol, atol, reduction, norm, max_error, time_limit, status_share, method, priority, .. } = *self;
         if let Some(limit) = time_limit.filter(|limit| !(*limit > 0.0 && limit.is_finite())) {
             return Err(Failure::bad_input(format!(
                 "--time-limit is {limit}, but must be a positive number of seconds"
             )));
         }
-        let submission = Submission {
+        let submission = JobRequest {
             model: model.into(),
             rtol,
             atol,
@@ -71,7 +71,7 @@ impl JobOptions {
             status_share,
             method,
             priority,
-            ..Submission::default()
+            ..JobRequest::default()
         };
         submission.tolerance().map_err(Failure::bad_input)?;
         Ok(submission)

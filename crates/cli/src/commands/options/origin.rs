@@ -2,7 +2,7 @@
 
 use std::str::FromStr;
 
-use freewheel_api::{Among, Client, ErrorKind, json::Submission};
+use freewheel_api::{Among, Client, ErrorKind, json::JobRequest};
 
 use crate::{display, exit::Result};
 
@@ -68,13 +68,13 @@ impl FromJob {
     pub async fn submit<T>(
         mut asked: Option<Self>,
         client: &Client,
-        submission: Submission,
-        mut submit: impl AsyncFnMut(Submission) -> freewheel_api::Result<T>,
+        submission: JobRequest,
+        mut submit: impl AsyncFnMut(JobRequest) -> freewheel_api::Result<T>,
     ) -> Result<T> {
         let mut refused = None;
         loop {
             let from_job = Self::find(asked, client, &submission.model, submission.key.as_deref()).await?;
-            let outcome = submit(Submission { from_job, ..submission.clone() }).await;
+            let outcome = submit(JobRequest { from_job, ..submission.clone() }).await;
             let is_refused =
                 outcome.as_ref().is_err_and(|it| matches!(it.kind, ErrorKind::Invalid | ErrorKind::NotFound));
             let may_seek = is_refused && !matches!(asked, Some(Self::Number(_))) && from_job != refused;

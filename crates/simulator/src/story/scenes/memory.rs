@@ -52,6 +52,7 @@ fn submission(model: ModelId, order: &Order) -> Request {
         kind: Default::default(),
         inactive_wells: None,
         departure: None,
+        problem: None,
     })
 }
 

@@ -15,6 +15,7 @@ mod polishing;
 mod queue;
 mod relief;
 mod repair;
+mod repeats;
 mod restoring;
 mod runaways;
 mod sickness;

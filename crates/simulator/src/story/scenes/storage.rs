@@ -172,6 +172,7 @@ fn a_dead_dataset_is_not_made_again_on_the_orders_of_an_earlier_term() {
             kind: Default::default(),
             inactive_wells: None,
             departure: None,
+            problem: None,
         };
         let alone = simulation.world().seated("coordinator");
         // No receipt is to be on its way when the cut comes.

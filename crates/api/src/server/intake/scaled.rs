@@ -3,43 +3,44 @@
 
 use freewheel_layered::Stresses;
 use freewheel_model::{Layout, Origin};
+use freewheel_problem::Submission;
 use freewheel_protocol::Difference;
 use serde_json::json;
 
-use super::{
-    Client, Progress, ReadBy,
-    copies::Survey,
-    derived::{Label, origin_to_assemble},
-};
+use super::Intake;
 use crate::{
-    Error, ErrorKind, Result,
-    json::{Job, Model, Submission, multipliers},
+    Error, ErrorKind, Progress, ReadBy, Result,
+    client::{Label, Survey, origin_to_assemble},
+    json::{Job, JobRequest, Model, multipliers},
 };
 
-impl Client {
+impl Intake {
     /// Returns once the job is acknowledged, on a model of its own. The submission has a key.
-    pub async fn submit_scaled(&self, original: &Model, mut submission: Submission) -> Result<Job> {
-        let layout = self.layout(original.id).await?;
+    pub(super) async fn submit_scaled(&self, original: &Model, submission: &Submission) -> Result<Job> {
+        let (client, request) = (&self.client, &submission.request);
+        let layout = client.layout(original.id).await?;
         original.check_time(&layout, None)?;
-        let mut multipliers = multipliers(&layout, &std::mem::take(&mut submission.conductivity))?;
+        let mut multipliers = multipliers(&layout, &request.conductivity)?;
         let (mut origin, mut fields) = (origin_to_assemble(original, &layout)?.clone(), Vec::new());
         for (path, hash) in multipliers.iter_mut().flat_map(|multiplier| &mut multiplier.field) {
-            let contents = self.contents_for(&submission, &layout, path).await?;
+            let contents = client.contents_for(&submission.stores, &layout, path).await?;
             *hash = contents.variables.get("multiplier").copied();
             fields.push(contents.hash());
         }
         // Another night takes the place of the store's own stresses, so those may have been written over.
-        if submission.stresses.is_some() {
-            let found = self.compare_copies(&layout, &origin.store, Survey::PLAIN).await?;
+        if request.stresses.is_some() {
+            let found = client.compare_copies(&layout, &origin.store, Survey::PLAIN).await?;
             origin = Stresses::adopt(&origin, &found.as_known_to(&origin));
         }
         let origin = Origin { multipliers: [origin.multipliers.clone(), multipliers].concat(), ..origin };
-        let label = Label::derived(self, original, &submission, Difference::Conductivity, &json!([origin, fields]));
+        let label = Label::derived(client, original, request, Difference::Conductivity, &json!([origin, fields]));
         let layout = Layout { origin: Some(origin), ..(*layout).clone() };
         let submit = async |model: Model| {
-            self.submit_stored(&Submission { model: model.id.to_string(), ..submission.clone() }).await
+            let request = JobRequest { model: model.id.to_string(), conductivity: Vec::new(), ..request.clone() };
+            let submission = Submission { request, ..submission.clone() };
+            client.persist(|| self.prepare(&submission)).await
         };
-        match self.model(&label.name).await {
+        match client.model(&label.name).await {
             Err(Error { kind: ErrorKind::NotFound, .. }) => {}
             found => match submit(found?).await {
                 // Making it again restores any blocks that were lost.
@@ -48,6 +49,6 @@ impl Client {
                 outcome => return outcome,
             },
         }
-        submit(self.store_layered(&label, layout, ReadBy::Workers, &Progress::default()).await?).await
+        submit(client.store_layered(&label, layout, ReadBy::Workers, &Progress::default()).await?).await
     }
 }

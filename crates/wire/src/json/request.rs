@@ -1,24 +1,20 @@
-//! What a user asks of a job.
-
-use std::collections::BTreeMap;
+//! All that a user may say of a job. What the cluster finds out about it is never a part of this.
 
 use freewheel_certificate::{Norm, Tolerance};
 use freewheel_iteration::Method;
-use freewheel_layered::{Change, results::Timetable};
-use freewheel_model::{
-    Edit, Forcing, Gallery, Hash, InactiveWells, Layout, Span, TimeStep, limit, no_gap, whole_number,
-};
-use freewheel_protocol::{Derivation, JobKind, JobSpec, Membership, Priority};
+use freewheel_layered::Change;
+use freewheel_model::{Edit, Forcing, Gallery, Span, TimeStep, limit, no_gap, whole_number};
+use freewheel_protocol::{Derivation, JobKind, Membership, Priority};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Changed, Model, Pinned};
+use super::{Model, Pinned};
 use crate::Error;
 
 /// A job to run. Only the model must be given.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-pub struct Submission {
+pub struct JobRequest {
     /// The name or number of a stored model.
     pub model: String,
     /// Submitting again with the same key gives the same job, so give one if you may retry.
@@ -39,41 +35,24 @@ pub struct Submission {
     pub gallery: Option<String>,
     /// For a steady model from Zarr: take the recharge, the wells and the boundaries of this store, which the workers read.
     pub stresses: Option<String>,
-    /// The hash of those stresses. The cluster fills it in.
+    /// Always null.
+    // Users' output folders are signed with the hash of this JSON, and keys are made from it, so it must keep its form.
+    #[serde(default)]
     #[schema(value_type = Option<String>)]
-    pub stresses_hash: Option<Hash>,
+    pub stresses_hash: (),
     /// For a transient model from Zarr: take this time step, counted from 0, from the result of `from_job`. Such a model
     /// takes no job without it.
     #[serde(default, deserialize_with = "whole_number")]
     pub time_step: Option<u32>,
-    /// The job's place in a simulation. The cluster fills it in.
+    /// The job's place in a simulation whose steps the client sends.
     #[schema(value_type = Option<Object>)]
     pub member: Option<Membership>,
-    /// For a step of a simulation: its model's store, now that times have been appended. The cluster fills it in.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<Object>)]
-    pub grown: Option<Box<freewheel_model::Origin>>,
-    /// For the first step of a simulation: heads that are to be copied as its past. The cluster fills it in.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<Object>)]
-    pub past: Option<super::Past>,
-    /// By path, the hash that the store of its `stresses` or of a `field` must have. A series fills it in.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    #[schema(value_type = Object)]
-    pub stores: BTreeMap<String, Hash>,
-    /// This request as it first came, to be repeated if the job must move to other sites. The cluster fills it in.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub original: Option<String>,
     /// Take a right-hand side that was uploaded under the same key.
     pub rhs: Option<Pinned>,
     /// Changes to the model, which the workers apply in order. See docs/series.md.
     #[serde(default)]
     #[schema(value_type = Vec<Object>, example = json!([{"row": 40, "column": 7, "layer": 3, "add": -500}]))]
     pub edits: Vec<Edit>,
-    /// The wells that those put in inactive cells. The cluster fills it in.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<Object>)]
-    pub inactive_wells: Option<std::sync::Arc<InactiveWells>>,
     /// For a model from Zarr: multiply all its conductivities, by zone or by a field. See docs/ensembles.md.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<Object>, example = json!([{"layer": 2, "factor": 0.5}, {"field": "/data/draw-7.zarr"}]))]
@@ -82,23 +61,6 @@ pub struct Submission {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<Object>, example = json!([{"variable": "river_conductance", "layer": 0, "scale": 2}]))]
     pub changes: Vec<Change>,
-    /// Those and the `conductivity`, once the right-hand side has been made with them. The cluster fills in this and the next three.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<Object>)]
-    pub changed: Option<std::sync::Arc<Changed>>,
-    /// The mark of the matrix that the right-hand side brings with it, if it brings one.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub matrix: Option<u64>,
-    /// In how many blocks that is not the model's.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub varied_blocks: Option<u32>,
-    /// When its `time_step` begins and ends.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<Object>)]
-    pub timetable: Option<Box<Timetable>>,
-    /// Whether the right-hand side of a `time_step` has the water that the model starts with.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_from_initial_heads: bool,
     /// Take one implicit time step from the result of `from_job`.
     #[schema(value_type = Option<Object>, example = json!({"duration": 30, "storage": [{"capacity": 2}]}))]
     pub step: Option<TimeStep>,
@@ -193,48 +155,10 @@ pub struct Conductivity {
     pub field: Option<String>,
 }
 
-impl Submission {
+impl JobRequest {
     /// The series that it is of, if that may delete what is made for it.
     pub fn owner(&self) -> Option<String> {
         self.member.map(|member| Derivation::owner_named(member.series))
-    }
-
-    /// The first field that it has of those which only the cluster may fill in, but for `member`.
-    pub fn field_of_the_clusters(&self) -> Option<&'static str> {
-        // Every field is named, so that no new one is left open unseen.
-        #[rustfmt::skip]
-        let Self {
-            stresses_hash, grown, past, stores, original, inactive_wells, changed, matrix, varied_blocks, timetable,
-            is_from_initial_heads,
-            member: _, model: _, key: _, replaces: _, night: _, gallery: _, stresses: _, time_step: _, rhs: _, edits: _,
-            conductivity: _, changes: _, step: _, from_job: _, x0: _, rtol: _, atol: _, reduction: _, norm: _, max_error: _,
-            time_limit_s: _, status_share: _, method: _, audit: _, priority: _, kind: _, keep_last: _, follows: _,
-        } = self;
-        let fields = [
-            ("stresses_hash", stresses_hash.is_some()),
-            ("grown", grown.is_some()),
-            ("past", past.is_some()),
-            ("stores", !stores.is_empty()),
-            ("original", original.is_some()),
-            ("inactive_wells", inactive_wells.is_some()),
-            ("changed", changed.is_some()),
-            ("matrix", matrix.is_some()),
-            ("varied_blocks", varied_blocks.is_some()),
-            ("timetable", timetable.is_some()),
-            ("is_from_initial_heads", *is_from_initial_heads),
-        ];
-        fields.into_iter().find_map(|(name, is_set)| is_set.then_some(name))
-    }
-
-    /// Keeps it as it is now, if the cluster could repeat it unaided. A series repeats its own members.
-    pub fn note_original(&mut self) {
-        let is_short = self.edits.len() < JobSpec::MOST_ORIGINAL_BYTES / 8;
-        if is_short && self.original.is_none() && self.rhs.is_none() && self.x0.is_none() && self.member.is_none() {
-            let mut fields = serde_json::json!(self);
-            let is_lasting = |name: &String, value: &mut serde_json::Value| !value.is_null() && name != "follows";
-            fields.as_object_mut().into_iter().for_each(|fields| fields.retain(is_lasting));
-            self.original = Some(fields.to_string()).filter(|text| text.len() <= JobSpec::MOST_ORIGINAL_BYTES);
-        }
     }
 
     pub fn tolerance(&self) -> Result<Tolerance, String> {
@@ -253,14 +177,14 @@ impl Submission {
         self.tolerance().map_err(Error::invalid)
     }
 
-    /// What it is to take from Zarr, if anything.
+    /// What it is to take from Zarr, if anything. The store has yet to be hashed.
     pub fn forcing(&self) -> crate::Result<Option<Forcing>> {
         match (&self.stresses, self.time_step) {
             (Some(_), Some(_)) => Err(Error::invalid("give only one of stresses and time_step")),
             (Some(store), None) if store.len() > 1024 => {
                 Err(Error::invalid("a store's path must be 1,024 bytes at most"))
             }
-            (Some(store), None) => Ok(Some(Forcing::Stresses(store.clone(), self.stresses_hash.map(Box::new)))),
+            (Some(store), None) => Ok(Some(Forcing::Stresses(store.clone(), None))),
             (None, step) => Ok(step.map(Forcing::TimeStep)),
         }
     }
@@ -275,19 +199,9 @@ impl Submission {
         has_vectors || self.step.is_some() || self.edits.iter().any(Edit::changes_matrix)
     }
 
-    /// Whether it asks for the very time step whose equations the model was stored with.
-    pub fn is_stored_step_of(&self, layout: &Layout) -> bool {
-        let Some((origin, step)) = layout.origin.as_ref().zip(self.time_step) else { return false };
-        // To a single job on the first step, an earlier result is only a guess.
-        let has_another_start = self.past.is_some() || self.member.is_some() && self.from_job.is_some();
-        let has_its_past = step == 0 && !has_another_start || origin.after.is_some() && origin.after == self.from_job;
-        origin.step == Some(step) && has_its_past && (self.rhs.is_none() || self.is_from_initial_heads)
-    }
-
     /// Whether it is a first step whose `reduction` is from the model's initial heads. The stored equations have only the water that those hold.
     pub fn needs_initial_heads(&self) -> bool {
-        let has_a_start = self.from_job.is_some() || self.past.is_some();
-        self.time_step == Some(0) && !has_a_start && self.reduction.is_some_and(|reduction| reduction > 0.0)
+        self.time_step == Some(0) && self.from_job.is_none() && self.reduction.is_some_and(|reduction| reduction > 0.0)
     }
 
     /// Its model, its tolerances and its options, with nothing that says what is to be solved or from where.
@@ -313,12 +227,12 @@ impl Submission {
     }
 
     /// The gallery model whose right-hand side is asked for in place of the model's own, if any.
-    pub fn take_gallery(&mut self, model: &Model) -> crate::Result<Option<Gallery>> {
+    pub fn other_gallery(&self, model: &Model) -> crate::Result<Option<Gallery>> {
         let own = || -> crate::Result<Gallery> {
             let advice = format!("{} is not from the gallery, so give its right-hand side as a file", model.name);
             Ok(model.gallery.as_ref().ok_or(Error::invalid(advice))?.parse()?)
         };
-        match (self.night.take(), self.gallery.take(), &self.rhs) {
+        match (self.night, &self.gallery, &self.rhs) {
             (None, None, _) => Ok(None),
             (Some(night), None, None) => Ok(Some(own()?.on_night(night))),
             (None, Some(name), None) => match name.parse::<Gallery>()? {
