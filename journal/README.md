@@ -154,6 +154,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [datum-and-budgets.md](datum-and-budgets.md) | Budgets of an aquifer's parts, and a floor, that no datum changes |
 | [budgets-of-parts.md](budgets-of-parts.md) | Finding the separate parts of an aquifer at each snapshot, and what is asked of each |
 | [free-levels.md](free-levels.md) | Islands and hollows: a survey of the solution, in place of each method's own rules |
+| [exact-levels.md](exact-levels.md) | Pumped water that nothing holds: an exact solve that must confirm the certified vector, in place of a search |
 | [review-of-one-answer.md](review-of-one-answer.md) | An independent review of the proof, the bounds and the changed tests, and ten other families |
 | [review-of-changed-tests.md](review-of-changed-tests.md) | An independent review of every test and auditor that format 7 changed |
 | [review-of-the-doors.md](review-of-the-doors.md) | An independent review of gateways, guests, tokens and upgrades |

@@ -119,7 +119,6 @@ def test_faint_flows_leave_a_pocket_at_its_initial_head_only_if_they_cancel(tmp_
         assert found.reshape(SIDE, SIDE, 2)[10, 10, 0] == pytest.approx(level, abs=1e-3)
 
 
-@pytest.mark.xfail(strict=True, reason="N745: it stands anywhere")
 def test_under_upstream_weighting_a_faint_surplus_fills_a_pocket_as_a_strong_one_does(tmp_path):
     def level(part):
         store = write(under_a_ledge(1.2 * part, part, upstream=True), tmp_path / f"{part}.zarr")

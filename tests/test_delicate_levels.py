@@ -5,13 +5,12 @@ import pytest
 import xarray as xr
 
 import freewheel
-from open_bugs import Breach, promised
+from cascade_reference import by_the_rule
 from small_aquifers import wells
 from test_invariance import LIMIT
 from test_zarr import write
 
 pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")
-NOW_AND_THEN = pytest.mark.xfail(strict=False, raises=Breach, reason="N748: in several blocks, it may run out of time")
 
 
 def strip(bottom, initial_head, fixed_head):
@@ -44,26 +43,27 @@ def test_a_pond_is_levelled_by_its_own_well_and_not_by_one_above_its_cliff(tmp_p
 
 
 @pytest.mark.parametrize("guess", [None, 5.0, 18.0, 28.0])
-@pytest.mark.parametrize("blocks", [1, pytest.param(3, marks=NOW_AND_THEN)])
+@pytest.mark.parametrize("blocks", [1, 3])
 @pytest.mark.parametrize(
     "initial, levels",
-    [((15, 25), (15, 20)), ((25, 8), (25, 25.027)), ((35, 22), (29.953, 29.973)), ((15, 35), (15, 20))],
+    [((15, 25), (24.973, 25)), ((25, 8), (25, 25.027)), ((35, 22), (29.953, 29.973)), ((15, 35), (29.953, 29.973))],
 )
-def test_of_two_hollows_that_spill_into_each_other_the_later_gives_way(tmp_path, initial, levels, blocks, guess):
+def test_of_two_hollows_that_spill_into_each_other_the_higher_floods_the_other(
+    tmp_path, initial, levels, blocks, guess
+):
     model = strip([10, 10, 10, 20, 0, 0, 0, 30, 0], np.repeat(initial, [4, 5]), [np.nan] * 8 + [3])
     model = wells(model, (0, 0, 1, -1.0), (0, 2, 1, 1.0), (0, 4, 1, -2.0), (0, 6, 1, 2.0))
     options = dict(blocks=blocks, x0=guess and np.full(9, guess), time_limit_s=LIMIT)
-    with promised(freewheel.NotCertified):
-        found = freewheel.solve(write(model, tmp_path / "m.zarr"), **options).x.ravel()
-        assert found[[0, 4]] == pytest.approx(levels, abs=2e-3)
+    found = freewheel.solve(write(model, tmp_path / "m.zarr"), **options).x.ravel()
+    assert found[[0, 4]] == pytest.approx(levels, abs=2e-3)
 
 
 @pytest.mark.parametrize("initial, rim", [((11, 39), 21), ((11, 39), 23), ((15, 39), 23), ((19, 24), 21)])
-def test_a_later_hollow_that_is_tried_above_the_rim_does_not_push_the_first_up(tmp_path, initial, rim):
+def test_a_hollow_that_asks_for_more_than_the_outer_rim_floods_the_other_up_to_that(tmp_path, initial, rim):
     model = strip([10, 10, 10, 20, 0, 0, 0, rim, 0], np.repeat(initial, [4, 5]), [np.nan] * 8 + [3])
     model = wells(model, (0, 0, 1, -1.0), (0, 2, 1, 1.0), (0, 4, 1, -2.0), (0, 6, 1, 2.0))
     found = freewheel.solve(write(model, tmp_path / "m.zarr"), blocks=1, time_limit_s=LIMIT).x.ravel()
-    assert found[[0, 4]] == pytest.approx([initial[0], 20], abs=2e-3)
+    assert found[6] == pytest.approx(rim, abs=2e-3) and found == pytest.approx(by_the_rule(model), abs=2e-3)
 
 
 @pytest.mark.parametrize("guess", [None, 3.0, 30.0])

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 import xarray as xr
 
-from freewheel import Error, layered
+from freewheel import layered
 from lab import wait_until
 from local_cluster import LocalCluster
 from one_site import OneSite
@@ -59,7 +59,6 @@ def test_a_sent_simulation_keeps_its_folder_once_its_start_is_deleted(tmp_path):
             cluster.run(*command, "--discard").json()
 
 
-@pytest.mark.xfail(strict=False, raises=Breach, reason="N763: the first is stepped down while the later spills")
 def test_the_upper_of_two_pumped_hollows_in_a_cascade_stands_at_its_brink():
     model = xr.Dataset(coords={"layer": [1], "y": [50.0], "x": 100.0 * np.arange(9), "dy": ("y", [100.0])}).assign(
         top=40.0,
@@ -73,6 +72,5 @@ def test_the_upper_of_two_pumped_hollows_in_a_cascade_stands_at_its_brink():
         well_layer=("well", [1] * 4),
         well_rate=("well", [-2, 2, -0.1, 0.1]),
     )
-    with promised(Error):
-        heads = layered.solve(model, time_limit_s=30)["head"].values.ravel()
-        assert heads[2] == pytest.approx(21, abs=0.01)
+    heads = layered.solve(model, time_limit_s=30)["head"].values.ravel()
+    assert heads[2] == pytest.approx(21, abs=0.01)

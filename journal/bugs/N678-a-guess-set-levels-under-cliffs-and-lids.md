@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: an independent review of the promises (as W28).
 
-Tests: `tests/test_delicate_levels.py::test_a_well_that_takes_just_what_falls_from_held_water_holds_no_level`, `tests/test_delicate_levels.py::test_a_pond_is_levelled_by_its_own_well_and_not_by_one_above_its_cliff`, `tests/test_delicate_levels.py::test_of_two_hollows_that_spill_into_each_other_the_later_gives_way`, `tests/test_delicate_levels.py::test_water_under_a_perched_confined_cell_stands_at_its_initial_head`
+Tests: `tests/test_delicate_levels.py::test_a_well_that_takes_just_what_falls_from_held_water_holds_no_level`, `tests/test_delicate_levels.py::test_a_pond_is_levelled_by_its_own_well_and_not_by_one_above_its_cliff`, `tests/test_delicate_levels.py::test_of_two_hollows_that_spill_into_each_other_the_higher_floods_the_other`, `tests/test_delicate_levels.py::test_water_under_a_perched_confined_cell_stands_at_its_initial_head`
 
 **How it showed.** A pond whose well took what fell into it stood at 8 or 29.8 m, by the guess. One under a confined cell with `PERCHED` stood at 13, 30 or 50 m, for 15. Two pumped hollows stood at 28.4 or 29.95 m.
 

@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: the test of N678's fix, in a run of the whole suite under a load of 100.
 
-Tests: `tests/test_delicate_levels.py::test_a_later_hollow_that_is_tried_above_the_rim_does_not_push_the_first_up`
+Tests: `tests/test_delicate_levels.py::test_a_hollow_that_asks_for_more_than_the_outer_rim_floods_the_other_up_to_that`
 
 **How it showed.** Nine cells in three blocks, with initial heads of 15 and 35 m, were once certified with the first hollow at 16.07 m. With a lower rim it needs no timing: in one block, 6 of 18 models were 2 to 10 m off.
 

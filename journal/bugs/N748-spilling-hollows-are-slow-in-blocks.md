@@ -4,7 +4,7 @@ Status: open
 
 Found by: the runs for [N729](N729-timing-sets-a-spilling-level.md).
 
-Tests: `tests/test_delicate_levels.py::test_of_two_hollows_that_spill_into_each_other_the_later_gives_way`
+Tests: `tests/test_delicate_levels.py::test_of_two_hollows_that_spill_into_each_other_the_higher_floods_the_other`
 
 **How it shows.** Nine cells take 2 s in one block. In three or four, under load, 1 to 6 runs of 100 had not ended in 30 s.
 

@@ -1,6 +1,6 @@
 # N763 The upper of two pumped hollows in a cascade is certified too low
 
-Status: open
+Status: fixed
 
 Found by: an independent test of N729's fix.
 
@@ -10,4 +10,6 @@ Tests: `tests/test_lingering_faults.py::test_the_upper_of_two_pumped_hollows_in_
 
 **Cause.** By reading, both bodies share one shrinking stride. The first is stepped down, or loses its anchor and drains, while the later spills, and the probe that ends a bisection counts only anchors that are astray.
 
-**Tried.** [N729](N729-timing-sets-a-spilling-level.md)'s fix, which mends a higher outer rim. Nothing since, for want of time.
+**Tried.** [N729](N729-timing-sets-a-spilling-level.md)'s fix, which mends a higher outer rim.
+
+**Fix.** [An exact solve of the loose water](../exact-levels.md) replaces the search, and no vector is certified that it would move. Both hollows are solved at once. Its cost is on that page.

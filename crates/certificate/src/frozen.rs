@@ -159,13 +159,12 @@ impl Frozen {
             Some(tile) => tile.sums(&rows),
             None => (rows.sums(*is_water_balance), is_water_balance.then(|| FlowSums::of(patch, rhs, &self.values))),
         };
-        let Holding { rows: ref held, astray_by, free_row, has_free_hollow, is_pending } = self.holding;
+        let Holding { rows: ref held, free_row, has_free_hollow, verdict } = self.holding;
         let free_row = free_row.map(|row| patch.ids.at(row as usize));
         tally.sums.levels = Levels {
-            astray_by,
             free_row,
             has_free_hollow,
-            is_pending,
+            verdict: Some(verdict),
             held_norm: rows.norm_of(held),
             ..tally.sums.levels
         };

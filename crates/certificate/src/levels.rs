@@ -1,11 +1,11 @@
 //! What a tally sees of the levels that no equation holds. docs/free-levels.md has the rule for them.
 //!
 //! Any level solves the equations there, so the residual says nothing of it. A tally shows only whether a vector may have such water,
-//! and the strategy then has it levelled before it may be certified.
+//! and the strategy then has a survey confirm it before it may be certified.
 
 use freewheel_model::{
     Equation, Patch,
-    groundwater::{FREEBOARD, Ties},
+    groundwater::{FREEBOARD, Ties, Verdict},
     kind::groundwater::{Extent, Term},
 };
 use serde::{Deserialize, Serialize};
@@ -26,11 +26,10 @@ pub struct Levels {
     pub has_unmarked_island: bool,
     /// Of those with a water table. It tells roughly what the unit of length is.
     pub thickest_cell: f64,
-    /// The next five are from the blocks' [holdings](freewheel_model::groundwater::Holding).
-    pub astray_by: f64,
+    /// The next four are from the blocks' [holdings](freewheel_model::groundwater::Holding).
     pub free_row: Option<u64>,
     pub has_free_hollow: bool,
-    pub is_pending: bool,
+    pub verdict: Option<Verdict>,
     /// The 2-norm of the residuals of the rows that are held.
     pub held_norm: f64,
     /// The 2-norm of the water that the pins of a linear aquifer would carry, of those that are away from their levels.
@@ -82,11 +81,10 @@ impl Levels {
         self.pin_water = self.pin_water.hypot(other.pin_water);
         self.has_unfed_cell |= other.has_unfed_cell;
         self.has_closed_face |= other.has_closed_face;
-        self.astray_by = self.astray_by.max(other.astray_by);
         self.thickest_cell = self.thickest_cell.max(other.thickest_cell);
         self.free_row = self.free_row.into_iter().chain(other.free_row).min();
         self.has_free_hollow |= other.has_free_hollow;
-        self.is_pending |= other.is_pending;
+        self.verdict = self.verdict.max(other.verdict);
         self.held_norm = self.held_norm.hypot(other.held_norm);
     }
 }

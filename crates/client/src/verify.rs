@@ -1,11 +1,13 @@
-//! Recomputing a residual, and the bound that fences give, from what is stored. Blocks are checked where they lie, and only their borders travel.
+//! Recomputing a residual, the bound that fences give and the survey of free levels, from what is stored. Blocks are checked where they lie, and only their borders travel.
 
 use std::collections::BTreeMap;
 
 use axum::http::Method;
 use bytes::Bytes;
-use freewheel_certificate::{Clearance, Enclosure, Equations, Fence, Side, Tally, Territory};
-use freewheel_model::{BlockId, Hash};
+use freewheel_certificate::{Clearance, Enclosure, Equations, Fence, Residual, Side, Tally, Territory};
+use freewheel_iteration::Repetition;
+use freewheel_model::{BlockId, Hash, kind::groundwater::FaceRule};
+use freewheel_strategy::scales_of_survey;
 use futures::{StreamExt, stream};
 
 use super::{Call, Progress, Reader, blocks_at_once};
@@ -49,6 +51,11 @@ impl Reader {
             is_bound_true = recorded.iter().all(|it| it.zip(proved).is_some_and(|(told, proved)| proved <= told));
         }
         let passes = !self.certified || is_bound_true && criterion.certify(judged).is_some();
+        // Only a solution shows which water is free, and only under the present laws.
+        let is_solution = self.face_rule == FaceRule::Capped && (self.certified || criterion.certify(judged).is_some());
+        let may_be_free = is_solution && self.layout.nonlinear.is_some() && residual.levels().may_be_free();
+        let levels_confirmed = if may_be_free { Some(self.confirm_levels(&residual).await?) } else { None };
+        let passes = passes && !(self.confirms_levels && levels_confirmed == Some(false));
         Ok(Verification {
             job: job.id,
             snapshot,
@@ -57,7 +64,29 @@ impl Reader {
             reported_relative_residual: Some(reported),
             limit: job.limit(&residual.into()),
             error_bound: criterion.error_bound(&residual),
+            levels_confirmed,
         })
+    }
+
+    /// Whether the rule of free levels leaves every head where it is. Each block is asked again for as long as it has news.
+    async fn confirm_levels(&self, residual: &Residual) -> Result<bool> {
+        let (blocks, scales) = (self.layout.blocks.len(), scales_of_survey(residual));
+        let mut repetition = Repetition::new(blocks);
+        while let due = repetition.due()
+            && !due.is_empty()
+        {
+            let turn = |(block, received)| {
+                self.ask(Check { survey: Some((blocks as u32, scales, received)), ..self.check(block, None) })
+            };
+            let mut turns = stream::iter(Vec::from_iter(due.into_iter().map(turn))).buffer_unordered(blocks_at_once());
+            while let Some(turn) = turns.next().await {
+                let (from, Checked::Surveyed(sent, verdict)) = turn? else {
+                    return Err(void("a block did not survey"));
+                };
+                repetition.take(from, (sent, verdict));
+            }
+        }
+        Ok(repetition.is_confirmed())
     }
 
     fn rhs_hashes(&self) -> Vec<Hash> {
@@ -83,8 +112,10 @@ impl Reader {
             let mut given: Vec<_> = self.layout.block_ids().zip(given).collect();
             // Spreads the checks over sites and workers.
             given.sort_by_key(|(block, _)| block.0.reverse_bits());
-            let checks: Vec<_> =
-                given.into_iter().map(|(block, it)| self.check(block, fence, with_borders.then_some(it))).collect();
+            let checks: Vec<_> = given
+                .into_iter()
+                .map(|(block, it)| self.ask(Check { borders: with_borders.then_some(it), ..self.check(block, fence) }))
+                .collect();
             let mut checks = stream::iter(checks).buffer_unordered(blocks_at_once());
             while let Some(checked) = checks.next().await {
                 match checked? {
@@ -95,6 +126,7 @@ impl Reader {
                         }
                     }
                     (_, Checked::Tally(part)) => tally.merge(&part).map_err(void)?,
+                    (_, Checked::Surveyed(..)) => return Err(void("a block did not tally")),
                 }
                 done += 1;
                 progress.0(done / 2, blocks);
@@ -103,19 +135,14 @@ impl Reader {
         Ok(tally)
     }
 
-    async fn check(
-        &self,
-        block: BlockId,
-        fence: Option<(Side, &Self)>,
-        borders: Option<Borders>,
-    ) -> Result<(BlockId, Checked)> {
+    fn check(&self, block: BlockId, fence: Option<(Side, &Self)>) -> Check {
         let (rows, rhs, values) =
             (self.rows.pinned().blob(block), self.rhs.pinned().blob(block), self.values.pinned().blob(block));
         let (values, centre) =
             fence.map_or((values, None), |(side, fence)| (fence.values.pinned().blob(block), Some((side, values))));
         let (territory, is_water_balance) = (Territory::of(&self.layout, block), self.layout.is_water_balance());
         let (past, face_rule) = (self.past.as_ref().map(|past| past.pinned().blob(block)), self.face_rule);
-        let check = postcard::to_stdvec(&Check {
+        Check {
             territory,
             is_water_balance,
             face_rule,
@@ -123,11 +150,15 @@ impl Reader {
             rhs,
             past,
             values,
-            borders,
+            borders: None,
             centre,
             resets_lone_cells: self.resets_lone_cells,
-        })
-        .expect("a check has a binary form");
+            survey: None,
+        }
+    }
+
+    async fn ask(&self, check: Check) -> Result<(BlockId, Checked)> {
+        let (block, check) = (check.rows.block, postcard::to_stdvec(&check).expect("a check has a binary form"));
         let call = Call::new(Method::POST, "/v1/checks").bulk(check.into());
         Ok((block, self.rows.ask(block, &call, |bytes| postcard::from_bytes(&bytes).ok()).await?))
     }

@@ -18,19 +18,29 @@ pub(crate) const ACCORD: Channel = Channel::Start(5);
 pub(crate) const REVISION: Channel = Channel::Start(6);
 /// Between neighbouring blocks, once for each round trip while either needs to know how long that takes.
 pub(crate) const ECHO: Channel = Channel::Start(7);
-/// In [a survey of levels](crate::levels): the heads on a neighbour's patch; the three messages of each flood; and the anchors there.
-pub(crate) const SURVEYED: Channel = Channel::Start(9);
-pub(crate) const FLOODS: [[Channel; 3]; 3] = [
-    [Channel::Start(10), Channel::Start(11), Channel::Start(12)],
-    [Channel::Start(16), Channel::Start(17), Channel::Start(18)],
-    [Channel::Start(19), Channel::Start(20), Channel::Start(21)],
-];
-pub(crate) const ANCHORS: Channel = Channel::Start(13);
 
 /// A time step's right-hand side, on a neighbour's overlap.
 pub(crate) const RHS: Channel = Channel::Start(14);
 /// A stored vector that is being [spread](crate::spread) before the run proper.
 pub(crate) const SPREAD: Channel = Channel::Start(15);
 
+/// In [a survey of levels](crate::levels): the heads on a neighbour's patch, the same once they are moved, and the anchors there.
+pub(crate) const SURVEYED: Channel = Channel::Start(16);
+pub(crate) const MOVED: Channel = Channel::Start(17);
+pub(crate) const ANCHORS: Channel = Channel::Start(18);
+/// The way up and the way down of its two gatherings.
+pub(crate) const EXCERPTS: [Channel; 2] = [Channel::Start(19), Channel::Start(20)];
+pub(crate) const VERDICT: [Channel; 2] = [Channel::Start(21), Channel::Start(22)];
+/// The three messages of each of its floods.
+pub(crate) const FLOODS: [[Channel; 3]; 6] = [flood(23), flood(26), flood(29), flood(32), flood(35), flood(38)];
+
+const fn flood(first: u8) -> [Channel; 3] {
+    [Channel::Start(first), Channel::Start(first + 1), Channel::Start(first + 2)]
+}
+
+pub(crate) fn is_of_a_survey(channel: Channel) -> bool {
+    (SURVEYED..Channel::Start(FIRST_OF_ROUNDS)).contains(&channel)
+}
+
 /// This number and all above it belong to [`rounds`](crate::rounds).
-pub(crate) const FIRST_OF_ROUNDS: u8 = 22;
+pub(crate) const FIRST_OF_ROUNDS: u8 = 41;

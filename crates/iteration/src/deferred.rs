@@ -11,7 +11,10 @@
 
 use std::sync::Arc;
 
-use freewheel_model::{Patch, Slab, groundwater::Holding};
+use freewheel_model::{
+    Patch, Slab,
+    groundwater::{Holding, Verdict},
+};
 
 use crate::{Readiness, Start, Step, Unit, Update, channels::RHS, spread::Spread};
 
@@ -140,6 +143,10 @@ impl Unit for Deferred {
     }
 
     fn holding(&self) -> Holding {
-        if self.waiting.is_some() { Holding { is_pending: true, ..Holding::default() } } else { self.unit.holding() }
+        if self.waiting.is_some() {
+            Holding { verdict: Verdict::Pending, ..Holding::default() }
+        } else {
+            self.unit.holding()
+        }
     }
 }

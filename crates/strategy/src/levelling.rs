@@ -1,15 +1,12 @@
 //! Putting right the levels that no equation of a nonlinear aquifer holds. docs/free-levels.md has the rule.
 //!
 //! Which water is free shows only in a solution. So a vector that would pass, and may have some, is stored, and the next run begins with
-//! a [`Survey`] of it, which sets the still water. That run's first snapshot mostly ends the job.
-//!
-//! Only a body of water whose wells balance takes more. It is moved to its initial head by an anchor. If that then carries water, the body
-//! cannot stand there, and the nearest level at which it can is found by bisection, one run a step. A wrong step may leave a body
-//! short of that, so a probe then shows that each can go no further.
+//! a [`Survey`] of it. If that moves no head, the run shows the same vector again, and only then may it be certified. Otherwise the run
+//! solves the equations with the water where the survey has put it, and its answer is surveyed in turn.
 
 use freewheel_certificate::{Norm, Residual};
-use freewheel_iteration::{Method, Round, Survey};
-use freewheel_model::Slab;
+use freewheel_iteration::{Method, NEAR, Round, Scales, Survey};
+use freewheel_model::{Slab, groundwater::Verdict};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -19,22 +16,17 @@ use crate::{
     strategy::SWITCHES_HAVE_TURNED,
 };
 
-/// Each stride of the bisection is this part of the last. With over a half, later strides can make up for a wrong one.
-const NARROWING: f64 = 0.55;
-/// This and the next two are in the survey's [`Survey::metre`].
-const LAST_STRIDE: f64 = 1e-4;
-const PROBE: f64 = 1e-2;
-/// An anchor that still carries water after a stride so short is on a body that does not balance at all.
-const HOPELESS_STRIDE: f64 = 1e-6;
 /// A model whose cells and heads span less is taken to have a longer unit than the metre, up to the kilometre.
 const LEAST_RELIEF: f64 = 10.0;
 /// For each method.
 const MOST_CALMINGS: usize = 4;
 /// A run with a smaller relative residual is left to finish, for as long as it gains.
 const NEARLY_SOLVED: f64 = 1e-6;
-const MOST_SURVEYS: u8 = 200;
-/// What a probe spills may be under the noise. So none is made after this many surveys, which are enough for three bisections.
-const MOST_SURVEYS_TO_PROBE: u8 = 80;
+const MOST_SURVEYS: u8 = 100;
+/// The usual tolerance. With heads that meet it, a survey's [`Scales::reach`] is the least. It grows with their residual, so that water
+/// which a looser tolerance has only left a little off is not taken for loose.
+const USUAL: f64 = 1e-8;
+const REACH: [f64; 2] = [0.1, 100.0];
 /// The residuals of a body's cells may add up to a flow so many times their norm.
 const NOISE: f64 = 100.0;
 /// So many of Newton's steps that gain little are not left to go on, if the residual is mostly in rows that are held.
@@ -42,43 +34,25 @@ const FUTILE_STEPS: u32 = 12;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Levelling<V> {
-    /// These five are those of the [`Survey`].
+    /// These four are those of the [`Survey`]. A record of format 11 or earlier has only the first, and leads to a survey that decides nothing.
     pub heads: V,
+    #[serde(default, rename = "trust")]
     pub round: Round,
-    noise: f64,
-    metre: Option<f64>,
     #[serde(default)]
-    has_balanced_pocket: bool,
-    search: Search,
+    leeway: Option<f64>,
+    #[serde(default)]
+    scales: Option<Scales>,
     /// How many the job has made, with this one, and how many of them were to calm the method.
     surveys: u8,
     calmings: u8,
-}
-
-/// How far the job has come in moving bodies of water to their levels.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-enum Search {
-    Direct,
-    /// An anchor has carried water once. Two bodies may only have become one, so it tries again.
-    Refused,
-    Bisecting,
-    /// Each body has been sent a little further, and its anchor should carry water.
-    Probing,
-    /// The present survey finds any whose anchor did not.
-    Probed,
-    /// There was none, and the bisection is resumed.
-    Returning,
-    /// Each body is as near as it can be.
-    Done,
-    /// A bisection found no level at all.
-    Abandoned,
 }
 
 /// Why a vector is to be surveyed.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Cause {
     /// It would pass.
+    Passing,
+    /// It is a solution, but the method must go on from it with the water at its levels.
     Solved,
     /// The method has done all that it can. What is left is water that an anchor carries, or that reaches a cell which was still.
     HeldAmiss,
@@ -90,44 +64,21 @@ impl<V> Levelling<V> {
     /// What a block begins with, given its own rows of the heads and of any past.
     pub fn survey(&self, heads: Slab<f64>, past: Option<Slab<f64>>) -> Survey {
         let anchors_still_cells = self.calmings > 0 && self.round != Round::Release;
-        let Self { round, noise, has_balanced_pocket, .. } = *self;
-        Survey { heads, past, round, noise, has_balanced_pocket, metre: self.metre(), anchors_still_cells }
+        let scales = self.scales.unwrap_or(Scales { noise: 0.0, faint: 0.0, metre: 1.0, reach: REACH[0] });
+        Survey { heads, past, round: self.round, leeway: self.leeway, scales, anchors_still_cells }
     }
+}
 
-    fn metre(&self) -> f64 {
-        self.metre.unwrap_or(1.0)
-    }
-
-    fn next(&self, cause: Cause, astray_by: f64) -> (Round, Search) {
-        use {Cause::*, Round::*, Search::*};
-        match (cause, self.round, self.search) {
-            (Solved, Keep, search) => (Move(astray_by), search),
-            (Solved | HeldAmiss, Move(stride), Probing) => (Move(NARROWING * stride), Probed),
-            (Solved | HeldAmiss, Move(_), Probed) if astray_by > 0.0 => {
-                (Move(astray_by.max(PROBE * self.metre())), Bisecting)
-            }
-            (Solved | HeldAmiss, Move(stride), Probed) => (Move(NARROWING * stride), Returning),
-            (Solved, Move(stride), search @ (Bisecting | Returning)) if stride > LAST_STRIDE * self.metre() => {
-                (Move(NARROWING * stride), search)
-            }
-            (Solved, Move(_), Bisecting) if astray_by > 0.0 && self.surveys < MOST_SURVEYS_TO_PROBE => {
-                (Move(PROBE * self.metre()), Probing)
-            }
-            (Solved, _, Bisecting | Returning) => (Keep, Done),
-            (Solved, _, search) => (Keep, search),
-            (HeldAmiss, Move(_), Direct) => (Release, Refused),
-            (HeldAmiss, Move(stride), search) if stride > HOPELESS_STRIDE * self.metre() => {
-                (Move(NARROWING * stride), if search == Returning { Returning } else { Bisecting })
-            }
-            (HeldAmiss, Move(_), _) => (Release, Abandoned),
-            (HeldAmiss, Calm | Keep, search @ (Direct | Refused)) if astray_by > 0.0 => (Move(astray_by), search),
-            // The pin of a still island is never let go. It carries the trickle from the dry cells, until those are set.
-            (HeldAmiss, Release, search) if self.surveys > 0 => (Calm, search),
-            // A body that is let go may end anywhere.
-            (HeldAmiss, _, Done) => (Release, Refused),
-            (HeldAmiss, _, search) => (Release, search),
-            (Restless, _, search) => (Calm, search),
-        }
+/// Those of the survey that may confirm a vector with this residual.
+pub fn scales_of_survey(residual: &Residual) -> Scales {
+    // Tallies may be merged in any order, which shows in the last bits of their sums.
+    let rounded = |it: f64| f64::from_bits((it.to_bits() >> 48 << 48) + (1 << 48));
+    let relief = residual.levels().thickest_cell.max(residual.greatest_value - residual.least_value);
+    Scales {
+        noise: rounded(NOISE * (residual.norm + residual.rounding_bound)),
+        faint: rounded(NOISE * (USUAL * residual.scale(Norm::Two) + residual.rounding_bound)),
+        metre: (relief / LEAST_RELIEF).clamp(1e-3, 1.0),
+        reach: rounded(REACH[0] * residual.relative() / USUAL).clamp(REACH[0], REACH[1]),
     }
 }
 
@@ -144,17 +95,16 @@ impl<V: Copy + PartialEq> Strategy<V> {
             // A centre was judged before it became one.
             _ if !self.stage.aim.is_solution() => false,
             None => levels.may_be_free() || is_on_its_way(residual),
-            Some(Levelling { round, search, .. }) => {
-                let has_searched = matches!(search, Search::Done | Search::Abandoned);
-                round != Round::Keep || levels.is_pending || levels.astray_by > 0.0 && !has_searched
-            }
+            Some(_) => levels.verdict != Some(Verdict::Confirmed),
         }
     }
 
     pub(crate) fn cause_to_survey(&self, residual: &Residual, would_pass: bool) -> Option<Cause> {
         match would_pass {
             _ if is_on_its_way(residual) => None,
-            true => self.is_unlevelled(residual).then_some(Cause::Solved),
+            true => self.is_unlevelled(residual).then_some(Cause::Passing),
+            // More is asked now than when it was surveyed, and the run would only go on showing it.
+            false if residual.levels().verdict.is_some_and(|it| it < Verdict::Unchecked) => Some(Cause::Solved),
             false if self.is_held_amiss(residual) && self.has_trickle_gathered(residual) => Some(Cause::Restless),
             false if self.is_held_amiss(residual) || gap_at_an_anchor(residual).is_some() => Some(Cause::HeldAmiss),
             false if has_floated_off(residual) && self.is_unlevelled(residual) => Some(Cause::Solved),
@@ -193,7 +143,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
             Round::Calm | Round::Release => {
                 usize::from(it.calmings) < MOST_CALMINGS * (self.ladder.len() - self.methods_left().len())
             }
-            Round::Keep | Round::Move(_) => it.calmings == 0,
+            Round::Keep => it.calmings == 0,
         });
         let is_adrift = self.findings.levelling.is_none()
             && residual.levels().has_free_island
@@ -212,28 +162,38 @@ impl<V: Copy + PartialEq> Strategy<V> {
 
     /// Begins a run with a survey of these heads.
     pub(crate) fn survey(&mut self, cause: Cause, heads: V, residual: &Residual) -> Next {
-        let noise = match cause {
-            Cause::HeldAmiss => {
-                let carried = residual.worst_residual.abs().min(gap_at_an_anchor(residual).unwrap_or(f64::INFINITY));
-                (NOISE * (free_norm(residual) + residual.rounding_bound)).min(carried / 2.0)
-            }
-            Cause::Restless => 3.0 * self.least_norm(residual) + NOISE * residual.rounding_bound,
-            Cause::Solved => NOISE * (residual.norm + residual.rounding_bound),
-        };
-        let relief = residual.levels().thickest_cell.max(residual.greatest_value - residual.least_value);
-        let metre = Some((relief / LEAST_RELIEF).clamp(1e-3, 1.0));
-        let (round, search, has_balanced_pocket) = (Round::Release, Search::Direct, residual.has_balanced_pocket());
-        let none = Levelling { heads, round, noise, metre, has_balanced_pocket, search, surveys: 0, calmings: 0 };
-        let last = self.findings.levelling.take().unwrap_or(none);
-        if last.surveys >= MOST_SURVEYS {
+        if let (Cause::Passing, Some(Verdict::Unsolved(row))) = (cause, residual.levels().verdict) {
+            return self.give_up(format!(
+                "nothing holds the level of the pumped water in {}, and it could not be solved for; give that water a drain or a general head",
+                self.layout.name_of(row)
+            ));
+        }
+        let last = self.findings.levelling.take();
+        let (surveys, calmings) = last.map_or((0, 0), |it| (it.surveys, it.calmings));
+        if surveys >= MOST_SURVEYS {
             return self.condemn(|it| it.give_up("the water that nothing holds did not come to rest".into()));
         }
-        let (surveys, calmings) = (last.surveys + 1, last.calmings + u8::from(cause == Cause::Restless));
-        let (round, search) = last.next(cause, residual.levels().astray_by);
-        self.findings.levelling = Some(match (cause, last.round) {
-            // Those need better heads than these, so the same is made again, with the still cells anchored.
-            (Cause::Restless, Round::Keep | Round::Move(_)) => Levelling { surveys, calmings, ..last },
-            _ => Levelling { round, search, surveys, calmings, ..none },
+        let (surveys, calmings) = (surveys + 1, calmings + u8::from(cause == Cause::Restless));
+        let (mut scales, last_round) = (scales_of_survey(residual), last.map(|it| it.round));
+        let round = match cause {
+            Cause::Passing | Cause::Solved => Round::Keep,
+            Cause::HeldAmiss => {
+                // The pin of a still island is never let go. It carries the trickle from the dry cells, until those are set.
+                if last_round == Some(Round::Release) { Round::Calm } else { Round::Release }
+            }
+            Cause::Restless => {
+                scales.noise = 3.0 * self.least_norm(residual) + NOISE * residual.rounding_bound;
+                Round::Calm
+            }
+        };
+        // Still water is set exactly at least once.
+        let leeway = (cause == Cause::Passing).then_some(if last_round == Some(Round::Keep) { NEAR } else { 0.0 });
+        self.findings.levelling = Some(match last {
+            // That round needs better heads than these, so the same is made again, with the still cells anchored.
+            Some(last) if cause == Cause::Restless && last.round == Round::Keep => {
+                Levelling { surveys, calmings, ..last }
+            }
+            _ => Levelling { heads, round, leeway, scales: Some(scales), surveys, calmings },
         });
         // The residual will rise if any water is moved, and that is no fault of the method's.
         self.findings.checkpoint = Some(Checkpoint { vector: heads, residual_norm: from_scratch(residual) });
@@ -248,7 +208,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
 /// Whether some block has yet to do its part, as a successor may that still shows its guess.
 fn is_on_its_way(residual: &Residual) -> bool {
     let levels = residual.levels();
-    levels.is_pending || levels.pin_water > NOISE * (residual.norm + residual.rounding_bound)
+    levels.verdict == Some(Verdict::Pending) || levels.pin_water > NOISE * (residual.norm + residual.rounding_bound)
 }
 
 /// Whether an island balances at a level so far off that its rounding keeps it from passing. Only a survey will bring it back.

@@ -44,7 +44,7 @@ mod target;
 mod witness;
 
 pub use findings::{Checkpoint, Enclosing, Findings};
-pub use levelling::Levelling;
+pub use levelling::{Levelling, scales_of_survey};
 pub use stage::{Aim, Live, Next, Purpose, Sighting, Stage, Subject, Worth};
 pub use strategy::Strategy;
 pub use target::Target;

@@ -9,6 +9,7 @@ use axum::{
 };
 use bytes::Bytes;
 use freewheel_certificate::{Equations, Fence, Frozen};
+use freewheel_iteration::repeat_survey;
 use freewheel_layered::Pulse;
 use freewheel_model::{
     BlockId, Hash, Outline, Patch, Slab, StoredRhs, groundwater::InactiveRows, inspection::BlockFindings,
@@ -210,8 +211,14 @@ async fn check(State(gateway): Worker, body: Body) -> Result<Vec<u8>> {
         let mut equations = Equations::new(&check.territory, patch, check.rows.hash, rhs, check.rhs.hash)
             .row_by_row()
             .balancing_water(check.is_water_balance);
+        let before = past.as_ref().and_then(|(heads, _)| Slab::from_bytes(heads.clone()));
         if let Some((heads, hash)) = past {
             equations = equations.after(&rows, heads, hash, check.resets_lone_cells).ok_or_else(misfit)?;
+        }
+        if let Some((blocks, scales, received)) = check.survey.filter(|_| check.is_water_balance) {
+            let (sent, verdict) =
+                repeat_survey(&equations.patch, blocks as usize, [equations.rhs, values], before, scales, received);
+            return postcard::to_stdvec(&Checked::Surveyed(sent, verdict)).map_err(Error::invalid);
         }
         if let Some((side, centre)) = centre {
             let centre = Slab::<f64>::from_bytes(centre).filter(|it| it.len() == values.len()).ok_or_else(misfit)?;

@@ -59,6 +59,7 @@ async fn vector(State(gateway): Worker, Path(id): Path<u64>, Query(which): Query
     let face_rule = job.face_rule(SnapshotNumber(chosen.id.0));
     let inactive_wells = job.inactive_wells.as_deref().cloned();
     let resets_lone_cells = certificate.is_some() && past.is_some() && !job.holds_lone_cells;
+    let confirms_levels = certificate.is_some() && job.confirms_levels;
     let has_fences = certificate.is_some() && job.fences.is_some();
     let (job, certified) = (Job::from(&*job), certificate.is_some());
     Ok(Json(StoredVector {
@@ -68,6 +69,7 @@ async fn vector(State(gateway): Worker, Path(id): Path<u64>, Query(which): Query
         format: freewheel_node::FORMAT,
         has_fences,
         resets_lone_cells,
+        confirms_levels,
         face_rule,
         hash,
         values,

@@ -138,6 +138,8 @@ pub fn verification(of: &Job, verification: &Verification, is_result: bool) -> S
         (false, _) => format!("{} {subject} is not what the job reported.\n", style("✗").red().bold()),
     };
     let figures = error(of, error_bound).into_iter().chain(residual(of, &verification.residual));
+    let levels = verification.levels_confirmed.map(|is_so| if is_so { "follow the rule" } else { "break the rule" });
+    let figures = figures.chain(levels.map(|it| ("free levels", it.into())));
     headline + &facts(figures.chain([("hashes", hashes(&verification.residual))]))
 }
 

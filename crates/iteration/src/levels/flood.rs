@@ -91,7 +91,7 @@ impl Flood {
         let mut tell = |to: BlockId, channel, report: &Report| {
             publish.push(Update { peer: to.into(), channel, payload: Payload::encode(report) });
         };
-        let parent = self.block.0.checked_sub(1).map(|before| BlockId(before / CHILDREN));
+        let parent = parent(self.block);
         if let Some(parent) = parent.filter(|_| self.reported.replace(report) != Some(report)) {
             tell(parent, self.channels[REPORT], &report);
         }
@@ -112,6 +112,15 @@ impl Report {
         self.made = self.made.wrapping_add(other.made);
         self.heard = self.heard.wrapping_add(other.heard);
     }
+}
+
+pub(super) fn parent(block: BlockId) -> Option<BlockId> {
+    block.0.checked_sub(1).map(|before| BlockId(before / CHILDREN))
+}
+
+pub(super) fn children(block: BlockId, blocks: usize) -> impl Iterator<Item = BlockId> {
+    let first = u64::from(block.0) * u64::from(CHILDREN) + 1;
+    (first..(first + u64::from(CHILDREN)).min(blocks as u64)).map(|child| BlockId(child as u32))
 }
 
 fn checksum(from: BlockId, to: BlockId, offer: &[f64]) -> u64 {

@@ -1,26 +1,43 @@
 //! A block of any method, on a nonlinear aquifer some of whose levels no equation may hold. docs/free-levels.md has the rule.
 //!
 //! No method knows of this. In an ordinary run each island's pin is an *anchor*: a general head that is added to the
-//! method's equations, and that carries no water if the island's flows balance. In a run with a [`Survey`], the blocks first find out together
-//! which cells no water reaches, and which bodies of water nothing holds. They anchor those bodies, and show those cells at their
-//! levels whatever the method makes of them.
+//! method's equations, and that carries no water if the island's flows balance. A run with a [`Survey`] first applies the rule to a stored vector:
+//!
+//! 1. The blocks find the [loose] water that is pumped, and one of them solves that [exactly](exact).
+//! 2. They find the levels of the [still] water.
+//! 3. If that has moved no head, they show the stored vector again, as confirmed. No other may be certified.
+//! 4. Otherwise they anchor the loose water and run the method, and show the still cells at their levels whatever it makes of them.
+//!
+//! A survey depends on that vector alone. So a fault can only cost a round, and anybody can [repeat] it.
 
-mod cliffs;
+mod cells;
+mod exact;
 mod flood;
+mod gather;
+mod laws;
+mod loose;
 mod marks;
+mod repeat;
+mod still;
 mod surveying;
 
 use std::sync::Arc;
 
-use freewheel_model::{Patch, Slab, groundwater::Holding};
-use marks::Settings;
+use freewheel_model::{
+    Patch, Slab,
+    groundwater::{Holding, Verdict},
+};
+pub use repeat::{Messages, Repetition, repeat_survey};
 use serde::{Deserialize, Serialize};
+use still::Settings;
 use surveying::{Surveyed, Surveying};
 
-use crate::{
-    Readiness, Start, Step, Unit, Update,
-    channels::{ANCHORS, FLOODS, SURVEYED},
-};
+use crate::{Readiness, Start, Step, Unit, Update, channels::is_of_a_survey};
+
+/// In metres: a head that the rule would move by no more than this is at its level.
+pub const NEAR: f64 = 1e-4;
+/// A face with this much water on both sides joins them. A film that the tolerance leaves on a ridge is thinner.
+const SUBMERGED: f64 = 1e-2;
 
 /// What a levelling run begins with. Every block, and every successor, has its part of the very same vectors.
 #[derive(Clone, Debug)]
@@ -30,27 +47,36 @@ pub struct Survey {
     /// In a time step, the heads before it. They take the place of the initial heads.
     pub past: Option<Slab<f64>>,
     pub round: Round,
-    /// A flow that is no larger may come only of the heads' residual.
-    pub noise: f64,
-    /// The sources of some pocket cancel. No block can tell that of those which are under the noise.
-    pub has_balanced_pocket: bool,
-    /// About a metre in the model's unit, or less. The small lengths of the rule are parts of it.
-    pub metre: f64,
+    /// Present if the heads meet the tolerance. They are confirmed if none moves by more than so many metres.
+    pub leeway: Option<f64>,
+    pub scales: Scales,
     /// Every still cell is anchored too. That takes a new set-up, and is for a method that does not come to rest on them.
     pub anchors_still_cells: bool,
 }
 
-/// What a levelling run does with the bodies of water whose wells balance.
+/// What a survey counts as small. All follow from the residual of its heads.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Scales {
+    /// A flow that is no larger may come only of that residual.
+    pub noise: f64,
+    /// One that is no larger than this is lost on a method that stops at the usual tolerance.
+    pub faint: f64,
+    /// About a metre in the model's unit, or less. The small lengths of the rule are parts of it.
+    pub metre: f64,
+    /// In those: how far a head is moved to see what holds it.
+    pub reach: f64,
+}
+
+/// How far the surveyed heads can be trusted to show where water reaches.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Round {
-    /// As the next, but the heads are no solution yet. The run is only to rid the method of what nothing holds.
-    Calm,
-    /// Anchors each where it stands.
+    /// They are a solution.
     Keep,
-    /// Moves each anchor by this much: back if it has carried water, and otherwise towards the initial head, but not past it.
-    Move(f64),
-    /// Lets go of those whose anchors carried water. The heads are no solution, so it cannot tell which cells will be still.
+    /// They are none yet, so no hollow is filled. The run is only to rid the method of what nothing holds.
+    Calm,
+    /// Something was held amiss, so the still cells are let go.
+    #[default]
     Release,
 }
 
@@ -65,14 +91,21 @@ pub(crate) struct Levelled {
     anchors: Vec<(u32, f64)>,
     /// Whether it was made with other terms than the patch has.
     is_outdated: bool,
-    surveying: Option<Box<Surveying>>,
+    phase: Phase,
     settings: Settings,
     held_rows: Slab<u32>,
 }
 
+enum Phase {
+    Surveying(Box<Surveying>, Box<Start>),
+    Solving,
+    /// The survey has moved nothing, so the method is not run. `true` once the block has said that it has nothing to do.
+    Showing(Slab<f64>, Verdict, bool),
+}
+
 impl Levelled {
     pub fn new(patch: Arc<Patch>, blocks: usize, make: impl Fn(Arc<Patch>) -> Box<dyn Unit> + Send + 'static) -> Self {
-        let (anchors, surveying, settings, held_rows) = Default::default();
+        let (anchors, settings, held_rows) = Default::default();
         Self {
             inner: make(patch.clone()),
             make: Box::new(make),
@@ -80,7 +113,7 @@ impl Levelled {
             blocks,
             anchors,
             is_outdated: false,
-            surveying,
+            phase: Phase::Solving,
             settings,
             held_rows,
         }
@@ -94,27 +127,28 @@ impl Levelled {
                 (self.inner, self.anchors) = ((self.make)(patch), anchors);
             }
         }
-        (self.surveying, self.settings) = (None, settings);
+        (self.phase, self.settings) = (Phase::Solving, settings);
         self.inner.begin(start);
     }
 
-    fn follow(&mut self, Surveyed { start, settings, anchors, held_rows, updates }: Surveyed) {
-        let survey = start.survey.expect("the run has been surveyed");
-        let guess = start.guess.map(|guess| settings.imposed_on(guess.to_vec()).into());
-        let settings = if survey.round == Round::Release { Settings::default() } else { settings };
+    fn follow(&mut self, mut start: Start, Surveyed { verdict, settings, anchors, held_rows, updates }: Surveyed) {
+        let survey = start.survey.take().expect("the run has been surveyed");
         self.held_rows = held_rows;
-        self.begin_method(Start { guess, survey: None, ..start }, anchors, settings);
+        if verdict != Verdict::Unchecked {
+            (self.phase, self.settings) = (Phase::Showing(survey.heads, verdict, false), settings);
+            return;
+        }
+        // A later guess, as at each of Newton's steps, has had the moves already.
+        let guess = start.guess.map(|it| {
+            if it == survey.heads { settings.applied_to(&it) } else { settings.imposed_on(it.to_vec()) }.into()
+        });
+        let settings = if survey.round == Round::Release { Settings::default() } else { settings };
+        self.begin_method(Start { guess, ..start }, anchors, settings);
         updates.into_iter().for_each(|update| self.inner.receive(update));
     }
-}
 
-impl Settings {
-    fn imposed_on(&self, mut heads: Vec<f64>) -> Vec<f64> {
-        self.still.iter().for_each(|&(point, level)| heads[point as usize] = level);
-        for &(point, floor) in &self.floors {
-            heads[point as usize] = heads[point as usize].clamp(floor, f64::INFINITY);
-        }
-        heads
+    fn is_solving(&self) -> bool {
+        matches!(self.phase, Phase::Solving)
     }
 }
 
@@ -124,7 +158,11 @@ impl Unit for Levelled {
             (self.patch, self.is_outdated) = (patch, true);
         }
         match start.survey.clone() {
-            Some(survey) => self.surveying = Some(Surveying::new(&self.patch, self.blocks, start, survey).into()),
+            Some(survey) => {
+                let rhs = start.rhs.clone().expect("a block begins with a right-hand side");
+                self.phase =
+                    Phase::Surveying(Surveying::new(&self.patch, self.blocks, rhs, survey).into(), start.into());
+            }
             None => {
                 let pins = Vec::from_iter(self.patch.remedy.iter().flat_map(|remedy| remedy.levels()));
                 self.held_rows = pins.iter().map(|pin| pin.0).filter(|&row| row < self.patch.within[0]).collect();
@@ -138,56 +176,69 @@ impl Unit for Levelled {
     }
 
     fn receive(&mut self, update: Update) {
-        match &mut self.surveying {
-            Some(surveying) => surveying.receive(&self.patch, update),
-            None if matches!(update.channel, SURVEYED | ANCHORS) || FLOODS.as_flattened().contains(&update.channel) => {
-            }
-            None => self.inner.receive(update),
+        match &mut self.phase {
+            Phase::Surveying(surveying, _) => surveying.receive(&self.patch, update),
+            Phase::Solving if !is_of_a_survey(update.channel) => self.inner.receive(update),
+            _ => {}
         }
     }
 
     fn readiness(&self) -> Readiness {
-        match &self.surveying {
-            Some(surveying) if surveying.is_waiting() => Readiness::Stale,
-            Some(_) => Readiness::Urgent,
-            None => self.inner.readiness(),
+        match &self.phase {
+            Phase::Surveying(surveying, _) if surveying.is_waiting() => Readiness::Stale,
+            Phase::Showing(.., true) => Readiness::Stale,
+            Phase::Solving => self.inner.readiness(),
+            _ => Readiness::Urgent,
         }
     }
 
     fn discord(&self) -> f64 {
-        self.inner.discord()
+        if self.is_solving() { self.inner.discord() } else { 0.0 }
     }
 
     fn disturbance(&mut self) -> Option<f64> {
-        if self.surveying.is_some() { None } else { self.inner.disturbance() }
+        if self.is_solving() { self.inner.disturbance() } else { None }
     }
 
     fn step(&mut self, publish: &mut Vec<Update>) -> Step {
-        let Some(surveying) = &mut self.surveying else { return self.inner.step(publish) };
-        if let Some(surveyed) = surveying.step(&self.patch, publish) {
-            self.follow(surveyed);
+        match &mut self.phase {
+            Phase::Solving => self.inner.step(publish),
+            Phase::Surveying(surveying, start) => {
+                if let Some(surveyed) = surveying.step(&self.patch, publish) {
+                    let start = std::mem::take(&mut **start);
+                    self.follow(start, surveyed);
+                }
+                Step::Preparing
+            }
+            Phase::Showing(.., has_said) => {
+                *has_said = true;
+                Step::Swept { residual_squared: 0.0 }
+            }
         }
-        Step::Preparing
     }
 
     fn seek_accord(&mut self, occasion: u64) -> bool {
-        self.surveying.is_some() || self.inner.seek_accord(occasion)
+        !self.is_solving() || self.inner.seek_accord(occasion)
     }
 
     fn values(&mut self) -> Vec<f64> {
-        match &self.surveying {
-            Some(surveying) => surveying.heads().to_vec(),
-            None => self.settings.imposed_on(self.inner.values()),
+        match &self.phase {
+            Phase::Surveying(_, start) => start.survey.iter().flat_map(|it| it.heads.iter().copied()).collect(),
+            Phase::Showing(heads, ..) => heads.to_vec(),
+            Phase::Solving => self.settings.imposed_on(self.inner.values()),
         }
     }
 
     fn holding(&self) -> Holding {
         Holding {
             rows: self.held_rows.clone(),
-            astray_by: self.settings.astray_by,
             free_row: self.settings.free_row,
             has_free_hollow: self.settings.has_free_hollow,
-            is_pending: self.surveying.is_some(),
+            verdict: match self.phase {
+                Phase::Surveying(..) => Verdict::Pending,
+                Phase::Showing(_, verdict, _) => verdict,
+                Phase::Solving => Verdict::Unchecked,
+            },
         }
     }
 }

@@ -26,5 +26,5 @@ pub use inactive::InactiveRows;
 pub use islands::{IslandMark, IslandSearch, LoosePiece};
 pub use outlets::{Outlets, Withdrawal};
 pub use reservoirs::Reservoirs;
-pub use ties::{FREEBOARD, Holding, Ties};
+pub use ties::{FREEBOARD, Holding, Ties, Verdict};
 pub use unstructured::{Account, Connection, Unstructured};

@@ -2,6 +2,8 @@
 //!
 //! docs/free-levels.md has the rule that is made of these.
 
+use serde::{Deserialize, Serialize};
+
 use crate::{
     Equation,
     kind::groundwater::{Beyond, Extent, Fall, NEARLY_DRY, Term, Upper},
@@ -119,12 +121,22 @@ pub const FREEBOARD: f64 = 1e-5;
 pub struct Holding {
     /// The own rows whose residuals no method will lower: those that are anchored or set, and those beside one that is set.
     pub rows: crate::Slab<u32>,
-    /// The furthest that it has anchored any body of water from its initial head, or 0. One that has just been refused is left out.
-    pub astray_by: f64,
     /// An own row whose water it has set or anchored, since nothing holds it.
     pub free_row: Option<u32>,
     /// Some such water is on no island.
     pub has_free_hollow: bool,
+    pub verdict: Verdict,
+}
+
+/// What a survey has found of the very values that a block shows. Of several, the last in this order counts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Verdict {
+    /// The rule moves no head, in any block.
+    Confirmed,
+    /// The same, but the loose water that has this row could not be solved.
+    Unsolved(u64),
+    #[default]
+    Unchecked,
     /// It has yet to finish its survey.
-    pub is_pending: bool,
+    Pending,
 }

@@ -280,6 +280,9 @@ pub struct JobRecord {
     /// Its result is a time step in which a cell that is joined to nothing kept its past head. Up to format 10 none did.
     #[serde(default)]
     pub holds_lone_cells: bool,
+    /// Any free levels of its result were confirmed by a survey of that very vector. Up to format 11 none were.
+    #[serde(default)]
+    pub confirms_levels: bool,
 }
 
 /// A model that a job has left for a twin. Blocks never change their sites, so the vectors of its reports until then stay there.
@@ -403,6 +406,7 @@ impl JobRecord {
             witness: None,
             fences: None,
             holds_lone_cells: false,
+            confirms_levels: false,
         }
     }
 

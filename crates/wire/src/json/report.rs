@@ -78,6 +78,10 @@ pub struct Verification {
     /// The largest residual that meets the job's tolerance, in its norm, if it has one for the residual.
     pub limit: Option<f64>,
     pub error_bound: Option<f64>,
+    /// If it is a solution, and may have water that nothing holds: whether the rule for those levels moves no head by 0.1 mm.
+    /// A result of format 11 or earlier is verified either way.
+    #[serde(default)]
+    pub levels_confirmed: Option<bool>,
 }
 
 impl Residual {

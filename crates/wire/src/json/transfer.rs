@@ -4,11 +4,12 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use freewheel_certificate::{Side, Tally, Territory};
+use freewheel_iteration::{Messages, Scales};
 use freewheel_layered::Departure;
 use freewheel_layered::Reading;
 use freewheel_model::{
     BlockId, Edit, Hash, InactiveWells, Layout, Reach, StatedUnits, TimeStep,
-    groundwater::{IslandMark, LoosePiece},
+    groundwater::{IslandMark, LoosePiece, Verdict},
     kind::groundwater::FaceRule,
 };
 use freewheel_protocol::{BlobName, DatasetId, Derivation, Location, Upload, WorkerId};
@@ -59,6 +60,9 @@ pub struct StoredVector {
     /// Whether it is a time step of an earlier version, in which a cell that is joined to nothing left its past head.
     #[serde(default)]
     pub resets_lone_cells: bool,
+    /// Whether it is a result whose free levels a survey must confirm. Those of earlier versions were not held to that.
+    #[serde(default)]
+    pub confirms_levels: bool,
     /// The rule under which it was tallied.
     #[schema(value_type = String)]
     pub face_rule: FaceRule,
@@ -355,6 +359,8 @@ pub struct Check {
     /// If the values are a fence: on which side of which vector.
     pub centre: Option<(Side, BlobName)>,
     pub resets_lone_cells: bool,
+    /// With this it takes its turn in a survey of the levels instead: the number of blocks, the scales, and all that it has been sent.
+    pub survey: Option<(u32, Scales, Messages)>,
 }
 
 impl Check {
@@ -366,6 +372,7 @@ impl Check {
 pub enum Checked {
     Borders(Vec<(BlockId, Bytes)>),
     Tally(Box<Tally>),
+    Surveyed(Messages, Option<Verdict>),
 }
 
 impl Place {

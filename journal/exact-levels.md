@@ -1,0 +1,36 @@
+# Free levels: an exact solve that must confirm the vector
+
+**The problem.** [The first survey](free-levels.md) moved pumped water by an anchor and a bisection, and a vector passed once that search had ended. Nothing checked the level that came out.
+Of 300 random cascades of hollows, 27 had a certified run that broke the rule, 20 of them by over a metre. Four cells were enough ([T1303](bugs/T1303-a-doublet-stands-at-its-rim.md)).
+Each earlier fix had added a case: probes, cliffs, faint wells, the mark of the last anchor.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| More cases in the search | Two rounds of that left [N745](bugs/N745-some-faint-pockets-have-any-level.md) and [N763](bugs/N763-the-upper-of-two-hollows-stands-too-low.md) open, and an independent test then found four more |
+| Fences in every certificate | They cannot enclose a free level, and took the province from 21 sweeps to 40 |
+| Contracted networks in every tally, solved by the coordinator | Not built. `verify` would have had it for nothing, but a solve of seconds would hold up the protocol, and the moves would need a way back |
+| **Blocks find the loose water, one solves it in 31 digits, and only a vector that this does not move is certified** | Chosen. A prototype in Python had 0 wrong of 4,497 runs |
+
+The rule is now three obstacle problems, each with one solution. That changes one thing: where pumped cells compete, the higher wins, and not the first. It moved 7 of the 300 cascades.
+
+## What differs from the prototype
+
+| Change | Why |
+| --- | --- |
+| *Pinned* is found by floods, of the best single way to a boundary, against the residuals behind its narrowest place | The prototype solved a linear system on all bodies of the model, which no one block has |
+| A flow counts over 0.1 m and not 0.1 mm, and over more with a looser tolerance | Otherwise water that a loose tolerance has left a millimetre off would be loose, everywhere |
+| A well that matches a pinned inflow to 1e-7 is balanced | The prototype refused that, and a test promises its level |
+| Only a body's deepest cell holds it up | With the shallowest, a sloping bowl would sink by one ring of cells a round. With every cell that has a source, seed 2 went to and fro for ever |
+| The anchor is in the cell that is at a switch, wells and drains first | A body changes its shape once it has moved. With the anchor at a shore, seed 2's well failed in every round |
+| A confirming run shows the stored vector and runs no method | So the certified vector is the very one that was surveyed, and `verify` gets the same verdict |
+
+## What failed
+
+- **A floor 1e-7 under the greatest solution.** The trace of rain spills in a film about that deep, so the floor fed the next hollow. Seed 38 was confirmed 4 m too high. The film's depth is now measured, with a quarter of the trace, and taken off.
+- **All dry ground under the wanted level in the network.** A bowl of 100 × 100 cells had not been surveyed after 20 s.
+- **No dry ground in it, and a drain in its place.** Water then overshot into hollows whose wells took it all, and came back: 6 of 270 runs were refused, for none. Now the network keeps only the least spanning tree of that ground, less its dead ends. The bowl has 40 bodies at most.
+- **Calling a cell fed if a flow answers to its neighbour's head.** That climbs every stale film, and gave the bowl 3,278 bodies.
+- **Applying the moves to every guess.** Each of Newton's steps is a run that repeats the survey, so each lost its progress.
+- **Three decades of the pull at a time, and plain halving in the line search**, as in the prototype. On 207 bodies that took 8.4 million flows. Searching by sixteenths took 4.9, and with one decade at a time 1.2. Cutting no step short did not end in 4 s.
