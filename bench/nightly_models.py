@@ -1,5 +1,6 @@
 """The models of the main job: what to load, how to ask for another night, and how to check the heads."""
 
+import math
 import os
 import subprocess
 from dataclasses import astuple, replace
@@ -147,6 +148,29 @@ class RegionJob:
         return relative_residual(replace(self._region, night=night), heads), RTOL
 
 
+class RealGroundJob(RegionJob):
+    """A night changes the rivers too, so the workers read more than recharge and wells."""
+
+    def __init__(self, options, folder):
+        from real_ground import RealGround
+        from real_ground.store import write
+
+        self.name, self.source, self._later = options.model, folder / "ground.zarr", folder / "stresses.zarr"
+        self._model = RealGround(self.name, options.cells, options.seed, 0, options.month, options.confined)
+        self.cells, self.active_cells = math.prod(self._model.shape), write(self._model, self.source).active_cells
+        if not options.no_resolve:
+            write(replace(self._model, night=1), self._later, only_stresses=True)
+        self.settings = {name: getattr(options, name) for name in ("model", "month", "confined")}
+        self.settings |= {"active_cells": self.active_cells, "cells": self.cells}
+
+    def check(self, night, heads, _job):
+        """The relative residual, and the most that it may be."""
+        from real_ground.balance import relative_residual
+
+        return relative_residual(replace(self._model, night=night), heads), RTOL
+
+
+REAL_GROUND = ("europe", "india")
 REGIONS = ("hills", "globe", "coast", "delta", "deep", "mountains", "valleys")
 MODELS = {"basin": BasinJob, "province": ProvinceJob} | dict.fromkeys(["contrast", "channels", "mesh"], GalleryJob)
-MODELS |= dict.fromkeys(REGIONS, RegionJob)
+MODELS |= dict.fromkeys(REGIONS, RegionJob) | dict.fromkeys(REAL_GROUND, RealGroundJob)

@@ -52,6 +52,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [adjoints.md](adjoints.md) | Gradients by one ordinary job: conductivities that a tile has forgotten, still water, and frames on a skewed matrix |
 | [nonlinear-tiers.md](nonlinear-tiers.md) | Drains and water tables in one run: leeways, carrying the ground down, and shares that travel with their matrix |
 | [local-solves.md](local-solves.md) | Why that run failed on ordinary ground, and the safeguards that make it find the answer |
+| [real-ground-models.md](real-ground-models.md) | Europe and India at any size: mirrored sheets, rivers by tiles, and a store of hard links |
 | [real-ground-solves.md](real-ground-solves.md) | Overdrawn hollows and basins on real ground: the focus, the leap, and bodies of water on borders |
 | [dry-ground.md](dry-ground.md) | Why the tiers swung and flung heads where cells dry, and the floors, holds and ties that end it |
 | [cheaper-local-solves.md](cheaper-local-solves.md) | What hard aquifers cost beyond the province, and what took that down |

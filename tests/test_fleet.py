@@ -61,3 +61,22 @@ def test_a_province_by_formula_balances_by_the_check_that_has_its_own(fleet, tmp
     assert total(job, first) <= 1e-8 and total(later, second) <= 1e-8
     with pytest.raises(subprocess.CalledProcessError):
         total(job, second)
+
+
+def test_real_ground_that_repeats_is_written_alike_everywhere_and_balances(fleet, tmp_path):
+    def night(number, copy=""):
+        model = ["--model", "europe", "--cells", 1.2e5, "--tile", 24, "--period", 2, "--square", 150]
+        return [*model, "--night", number, "--store", tmp_path / f"{number}{copy}.zarr"]
+
+    def total(job, flags):
+        parts = [fleet("check", job, *flags, me=machine) for machine in MACHINES]
+        return json.loads(fleet("total", given="".join(parts)))["relative_residual"]
+
+    seals = [json.loads(fleet("write", *flags))["seal"] for flags in (night(0), night(1), night(1, "-elsewhere"))]
+    assert seals[1] == seals[2]
+    assert any(file.stat().st_nlink > 1 for file in (tmp_path / "0.zarr/top/c").glob("*/*"))
+    fleet("load", *night(0), "--blocks", 6)
+    job = json.loads(fleet("solve", *night(1)))["id"]
+    assert total(job, night(1)) <= 1e-8
+    with pytest.raises(subprocess.CalledProcessError):
+        total(job, night(0))
