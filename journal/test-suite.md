@@ -49,6 +49,7 @@ On a quiet machine it all took 523 s. One file, `test_passing_over_disks.py`, ta
 The suite had grown to 3,500 cases on processes: twenty minutes on 32 cores, hours on a laptop, and Slurm, Chromium and PETSc installed with `sudo`. And tests with faults failed by chance.
 
 - `make test-all` is that whole. `make test` leaves out the simulator's long searches, the iteration's rehearsals, and every file of tests on processes that is not in `tests/quick.txt`.
+  Those 46 files have 906 cases. They took 12 minutes of processor time, and as long by the clock on three cores of a machine with a load of 150. Rust's part was not timed.
 - **CI made its own load.** The longest tests with faults start first, just as Rust's tests take every core, and the product judges machines by the clock.
 
 | Option | |
