@@ -318,7 +318,7 @@ def test_a_simulation_grows_on_after_a_rebalance(tmp_path):
         assert [line["certified"] for line in scenarios(cluster, "days", [{}])] == [True] * 3
 
 
-def test_keep_last_on_a_twin_leaves_the_results_of_the_model_before_it(tmp_path):
+def test_keep_last_counts_the_nights_of_the_model_before_a_twin_and_then_frees_that(tmp_path):
     with LocalCluster(tmp_path, "--sites=3", "--workers=6") as cluster:
 
         def night(number):
@@ -335,8 +335,8 @@ def test_keep_last_on_a_twin_leaves_the_results_of_the_model_before_it(tmp_path)
         cluster.run("rebalance", "basin").json()
         newer = [night(number) for number in (2, 3, 4)]
         assert newer[0]["model"] != old["model"]
-        wait_until(lambda: listed().isdisjoint(job["id"] for job in newer[:2]), "the twin's older nights to go", 120)
-        assert listed() == {old["id"], newer[2]["id"]}
+        wait_until(lambda: listed() == {newer[2]["id"]}, "the older nights to go", 120)
+        assert [model["id"] for model in cluster.ask("GET", "/v1/models")] == [newer[2]["model"]]
 
 
 def test_a_night_waits_for_the_move_of_a_model_whose_name_once_meant_another(tmp_path, monkeypatch):

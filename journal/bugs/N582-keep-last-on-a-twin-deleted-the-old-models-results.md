@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: [the check of the promises](../audit.md), on `9483ac90`.
 
-Tests: `tests/test_rebalancing.py::test_keep_last_on_a_twin_leaves_the_results_of_the_model_before_it`
+Tests: `tests/test_rebalancing.py::test_keep_last_counts_the_nights_of_the_model_before_a_twin_and_then_frees_that`
 
 **How it showed.** `twins` and `relocation` broke RL4 and US4. Results were gone that the manual had promised would stay with the old model. No release had it.
 
@@ -13,3 +13,5 @@ Tests: `tests/test_rebalancing.py::test_keep_last_on_a_twin_leaves_the_results_o
 **Fix.** It still goes by a job's kind and family, and within that by the twin, which `family` itself is found from.
 
 **Cost.** Each twin keeps its last results until its model is deleted, as before.
+
+**Since.** That cost filled disks ([T1201](T1201-keep-last-fills-short-disks.md)), so the promise was changed on purpose: nights are counted across twins. A result still stays until newer ones are as safe.

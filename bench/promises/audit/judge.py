@@ -464,7 +464,10 @@ class Judge:
             for load in (it for it, deleted_at in loads if it["t1"] < entry["t0"] and entry["t1"] < deleted_at):
                 # By its number too: a model that is loaded again without a site has the name of the first.
                 model = load.get("called", load["model"]), load["answer"][-1]["id"]
-                self.check("G8 G38", model in listed, f"the model {model} is no longer listed")
+                # But `--keep-last` frees the earlier twins that it has emptied.
+                has_a_twin = any(name == model[0] and id > model[1] for name, id in listed)
+                is_freed = has_a_twin and any(name == load["model"] for name, *_ in h.expendable)
+                self.check("G8 G38", model in listed or is_freed, f"the model {model} is no longer listed")
         for entry in (it for it in h.of("delete") if it["outcome"] == "ok"):
             is_back = any(seen["t0"] > entry["t1"] for seen, _ in h.jobs[entry["job"]])
             self.check("G38", not is_back, f"job {entry['job']} came back after it was deleted")

@@ -204,11 +204,7 @@ def keep_last_counts_only_its_own(j):
         results = [id for id in ids if h.last[id]["state"] not in ("cancelled", "not-certified")]
         twins, has_rivals = {h.last[id]["model"] for id in results}, sum(it[0] == model for it in h.expendable) > 1
         for id in (it for it in results if h.last[it]["certified"] and h.when("delete", job=it) == math.inf):
-            newer = [
-                it
-                for it in results
-                if it > id and (h.last[it]["model"] == h.last[id]["model"] or not h.last[it]["certified"])
-            ]
+            newer = [it for it in results if it > id]
             if len(newer) < kept:
                 text = f"{user}'s job {id} on {model} is gone, with --keep-last {kept} and only {newer} newer"
                 j.check("US4 " * has_rivals + "RL4" * (len(twins) > 1), id in listed, text)

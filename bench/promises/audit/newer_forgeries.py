@@ -145,12 +145,9 @@ def a_changed_past_is_taken(f):
 
 @forgery("US4", "RL4")
 def the_newest_night_of_an_owner_is_deleted(f):
-    def newest_on_the_first_model(ids):
-        return max(id for id in ids if f.h.last[id]["model"] == f.h.last[ids[0]]["model"])
-
     has_twins = lambda ids: len({f.h.last[id]["model"] for id in ids}) > 1  # noqa: E731
     jobs, groups = f.census("last")["jobs"], f.h.expendable.values()
-    ids = {newest_on_the_first_model(it) for it in groups if has_twins(it) == (f.promise == "RL4")}
+    ids = {max(it) for it in groups if has_twins(it) == (f.promise == "RL4")}
     jobs.remove(next(job for job in jobs if job["id"] in ids and job["certified"] and job.get("user")))
 
 

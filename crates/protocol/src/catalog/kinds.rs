@@ -63,8 +63,8 @@ impl Catalog {
         }
     }
 
-    /// Which of its family's twins a model is, or stands in for. One that has passed on its name keeps its results.
-    pub(crate) fn twin_of_family(&self, model: ModelId) -> ModelId {
+    /// Which of its family's twins a model is, or stands in for.
+    fn twin_of_family(&self, model: ModelId) -> ModelId {
         self.models.get(&model).and_then(|it| it.derivation.as_ref()?.stands_in_for()).unwrap_or(model)
     }
 

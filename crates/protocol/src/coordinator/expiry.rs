@@ -1,8 +1,9 @@
 //! Deleting the results that later ones have replaced. Only jobs that were submitted with `keep_last` are ever deleted unasked.
 //!
 //! The rule counts results and not days, so a model whose jobs have stopped coming keeps its last heads for good. It
-//! counts like with like: the jobs of one owner and one kind, on one twin of a family of models. A result that it has replaced stays
-//! until as many newer ones as it keeps are [as safe](super::replacement).
+//! counts like with like: the jobs of one owner and one kind, on a model and all its twins. A result that it has replaced stays
+//! until as many newer ones as it keeps are [as safe](super::replacement). Where disks are short they never will be, so
+//! one is enough then.
 //!
 //! A job that is *overtaken* ends after a later one whose rule would have replaced it, or an older result because of it.
 //! That rule is applied again once its user has had time to fetch it.
@@ -13,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use super::{Coordinator, sites::Sites};
+use super::{Coordinator, sites::Sites, survival::Reckoning};
 use crate::{JobId, JobKind, JobLine, JobState, ModelId, Owner, Time};
 
 const TIME_TO_FETCH: Duration = Duration::from_secs(600);
@@ -23,7 +24,7 @@ const TIME_TO_HEAR: Duration = Duration::from_secs(5);
 pub(super) const PAUSE: Duration = Duration::from_millis(100);
 
 /// What the jobs have in common that are counted together.
-type Likeness<'a> = (ModelId, &'a Owner, JobKind);
+type Likeness<'a> = (Option<&'a str>, &'a Owner, JobKind);
 
 #[derive(Default)]
 pub(super) struct Expiry {
@@ -126,6 +127,7 @@ impl Coordinator {
         let (mut left, mut outstaying, mut due) = (BTreeMap::new(), BTreeSet::new(), Vec::new());
         // A newer result that is being deleted by hand replaces nothing.
         let staying = BTreeSet::from_iter(self.ledger.wanted.job_lines().map(|job| job.id));
+        let is_short = sites.are_short_of_disk();
         for jobs in groups {
             let mut newer = Vec::new();
             for job in jobs.into_iter().filter(|job| staying.contains(&job.id)) {
@@ -133,7 +135,7 @@ impl Coordinator {
                 if let Some(&(kept, when)) = replaced.get(&job.id).filter(|(kept, _)| *kept <= newer.len()) {
                     left.insert(job.id, (kept, when));
                     let mut as_safe = newer.iter().filter(|&&newer| standings.is_as_safe(newer, job.id));
-                    if has_result && as_safe.nth(kept - 1).is_none() {
+                    if has_result && as_safe.nth(if is_short { 0 } else { kept - 1 }).is_none() {
                         outstaying.insert(job.id);
                     } else if now >= when {
                         due.push((job.id, job.model));
@@ -144,12 +146,38 @@ impl Coordinator {
             }
         }
         (self.expiry.replaced, self.expiry.outstaying) = (left, outstaying);
+        let mut families = BTreeSet::new();
         for (job, model) in due {
-            if self.ledger.has_room() && self.delete_job(job).is_ok() && self.was_made_for_a_night(model) {
-                // It stays while it has other jobs.
+            if self.ledger.has_room() && self.delete_job(job).is_ok() {
+                families.extend(self.ledger.wanted.family(model).map(String::from));
+                if self.was_made_for_a_night(model) {
+                    // It stays while it has other jobs.
+                    _ = self.delete_model(model);
+                }
+            }
+        }
+        for model in Vec::from_iter(families.iter().flat_map(|name| self.superseded_twins(name, sites))) {
+            if self.ledger.has_room() {
                 _ = self.delete_model(model);
             }
         }
+    }
+
+    /// The earlier twins of this name that are of no use but to their own jobs, if they still have any.
+    ///
+    /// One that has blocks at a site where the newest has none stays, as the record of where the model is to return.
+    fn superseded_twins(&self, name: &str, sites: &Sites) -> Vec<ModelId> {
+        let catalog = &self.ledger.wanted;
+        let Some(newest) = self.newest_model_called(name) else { return Vec::new() };
+        let is_superseded = |&former: &ModelId| {
+            let mut parents = catalog.models.values().filter_map(|it| Some(it.derivation.as_ref()?.parent));
+            let mut series = catalog.series.values().flat_map(|it| it.moved_to.into_iter().chain([it.spec.model]));
+            self.site_left(former, newest.id, sites).is_none()
+                && !parents.any(|it| it == former)
+                && !series.any(|it| it == former)
+                && Reckoning::new(self, sites).are_whole(newest.id, &[newest.rows.id, newest.rhs.id]) == Some(true)
+        };
+        self.former_twins(newest).filter(is_superseded).collect()
     }
 
     fn was_made_for_a_night(&self, model: ModelId) -> bool {
@@ -161,7 +189,7 @@ impl Coordinator {
         let (catalog, mut groups) = (&self.ledger.agreed, BTreeMap::<_, Vec<_>>::new());
         for job in catalog.job_lines().filter(|job| job.is_expendable) {
             let kind = job.kind.unwrap_or_else(|| catalog.kind_on(job.model));
-            groups.entry((catalog.twin_of_family(job.model), job.owner, kind)).or_default().push(job);
+            groups.entry((catalog.family(job.model), job.owner, kind)).or_default().push(job);
         }
         groups.values_mut().for_each(|jobs| jobs.sort_by_key(|job| Reverse(job.id)));
         groups

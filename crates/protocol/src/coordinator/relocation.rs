@@ -19,9 +19,11 @@ use super::{
     Coordinator,
     drafts::{JobDraft, Wait},
     requests::Answer,
-    sites::Sites,
+    sites::{Site, Sites},
 };
-use crate::{Catalog, DatasetId, Event, FormerModel, Guess, JobId, JobRecord, JobSpec, ModelId, Refusal, Rhs, Time};
+use crate::{
+    Catalog, DatasetId, Event, FormerModel, Guess, JobId, JobRecord, JobSpec, ModelId, ModelRecord, Refusal, Rhs, Time,
+};
 
 impl Coordinator {
     pub(super) fn relocate_jobs(&mut self, sites: &Sites) {
@@ -131,6 +133,18 @@ impl Coordinator {
             && (&older.name, &older.gallery) == (&newer.name, &newer.gallery);
         (is_renewed && is == was)
             || is.is_relocation_of(was) && (is_renewed || has_same_bytes && older.is_akin_to(newer))
+    }
+
+    /// The loaded models that have passed their name on to this one.
+    pub(super) fn former_twins(&self, newest: &ModelRecord) -> impl Iterator<Item = ModelId> {
+        let earlier = self.ledger.wanted.models.range(..newest.id).map(|(_, it)| it);
+        earlier.filter(|it| it.name == newest.name && it.derivation.is_none()).map(|it| it.id)
+    }
+
+    /// A site of the cluster at which the `former` twin has blocks, and the `newest` has none.
+    pub(super) fn site_left<'a>(&self, former: ModelId, newest: ModelId, sites: &'a Sites) -> Option<&'a Site> {
+        let [was, is] = [former, newest].map(|model| self.ledger.wanted.layouts[&model].distinct_sites());
+        was.difference(&is).find_map(|&site| sites.0.get(site))
     }
 
     /// Whether a job on the `former` model may be repeated on this one: its twin, or the same equations under the name that

@@ -114,6 +114,11 @@ impl Sites {
         self.0.values().any(|site| site.reachable && site.stuck.is_none())
     }
 
+    /// Whether some site in reach lacks the disk space to give a new result all its copies.
+    pub fn are_short_of_disk(&self) -> bool {
+        self.0.values().filter(|site| site.reachable).flat_map(|site| &site.covers).any(|covers| covers.is_short)
+    }
+
     pub fn away<'a>(&self, layout: &'a Layout) -> Option<&'a str> {
         layout.sites.iter().map(String::as_str).find(|site| self.0.get(*site).is_some_and(|site| site.is_away))
     }

@@ -69,6 +69,8 @@ pub(crate) struct Covers {
     pub datasets: BTreeMap<DatasetId, Cover>,
     /// Whether any of its disks has room for a spare.
     pub has_room: bool,
+    /// Too few of its machines have room for a new result to get all its copies.
+    pub is_short: bool,
 }
 
 /// In order.

@@ -159,7 +159,7 @@ impl Lead {
         spares.ship(&scene, &mut trades, plan);
         spares.ask(&scene, &mut trades);
         spares.give_way(&scene, reserve, plan);
-        spares.draw_up_covers(&scene);
+        spares.draw_up_covers(&scene, reserve);
         let awaited =
             Vec::from_iter(spares.recalls.iter().map(|it| it.dataset).filter(|&it| scene.manifest(it).is_none()));
 
@@ -356,14 +356,18 @@ impl Spares {
         }
     }
 
-    fn draw_up_covers(&mut self, scene: &Scene) {
+    fn draw_up_covers(&mut self, scene: &Scene, reserve: u64) {
         let has_room = scene.disks.with_room().next().is_some();
-        self.has_news |= (scene.lead.term, has_room) != (self.told.term, self.told.has_room);
+        let are_too_few = |disks: &Disks| disks.spread(disks.with_room()).machines.len() < self.breadth.0;
+        // A worker that is only set aside will take its spares later.
+        let is_short = are_too_few(&scene.disks) && are_too_few(&scene.lead.disks_of(reserve, |_| true));
+        self.has_news |=
+            (scene.lead.term, has_room, is_short) != (self.told.term, self.told.has_room, self.told.is_short);
         if self.has_news && scene.now >= self.tells_at {
             let counted = self.accounts.iter().filter_map(|(&dataset, it)| Some((dataset, it.cover.clone()?)));
             let (term, sites, datasets) = (scene.lead.term, self.sites.clone(), BTreeMap::from_iter(counted));
             (self.has_news, self.tells_at) = (false, scene.now + PAUSE_PER_COVER * datasets.len() as u32);
-            self.told = Arc::new(Covers { term, sites, datasets, has_room });
+            self.told = Arc::new(Covers { term, sites, datasets, has_room, is_short });
         }
     }
 }

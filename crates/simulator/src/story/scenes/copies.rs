@@ -72,6 +72,30 @@ fn the_spares_of_a_short_disk_move_to_one_with_room() {
     assert!(statistics.counts.contains_key("spares that gave way"));
 }
 
+#[test] // T1201
+fn on_short_disks_replaced_nights_go_but_for_the_newest_that_has_its_spares() {
+    play(0..3, &[3, 3], async |simulation, client, _| {
+        let (cube, mut nights) = (problem(simulation, "cube:side=4,seed=1", 4), Vec::new());
+        for night in 0..9 {
+            if night == 3 {
+                (0..6).for_each(|node| run_short(simulation, Node(node)));
+                simulation.sleep(A_WHILE).await;
+            }
+            let mut order = order(&night.to_string(), &cube);
+            order.options.keep_last = std::num::NonZeroU32::new(3);
+            nights.push(see_certified(client, submit(client, &order).await?).await?.id);
+            if night != 2 && night < 6 {
+                simulation.auditor().expect_deletion(nights[night].0);
+            }
+            simulation.sleep(A_WHILE).await;
+            assert!(simulation.auditor().catalog.job_lines().count() <= 3 + 1, "after night {night}");
+        }
+        let kept = BTreeSet::from_iter(simulation.auditor().catalog.job_lines().map(|job| job.id));
+        assert!(kept.into_iter().eq([2, 6, 7, 8].map(|night| nights[night])));
+        Ok(())
+    });
+}
+
 #[test]
 fn third_copies_do_not_wait_for_a_backlog_between_sites() {
     play(0..3, &[3, 3], async |simulation, client, _| {

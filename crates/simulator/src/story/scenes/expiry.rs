@@ -1,13 +1,13 @@
 //! Deletions that meet work which is still under way.
 
-use std::{num::NonZeroU32, time::Duration};
+use std::{collections::BTreeSet, num::NonZeroU32, rc::Rc, time::Duration};
 
 use freewheel_certificate::Tolerance;
 use freewheel_iteration::Method;
 use freewheel_protocol::{JobOptions, Priority, Request};
 
 use super::{order, play, problem, see_certified, submit};
-use crate::{Order, world::Death};
+use crate::{Order, Problem, world::Death};
 
 #[test]
 fn an_overtaken_result_stays_for_ten_minutes_and_then_the_rule_holds_whoever_coordinates() {
@@ -65,6 +65,40 @@ fn a_deleted_model_does_not_return_as_the_twin_that_was_being_made() {
         client.delete_model(model).await?;
         simulation.sleep(Duration::from_secs(20)).await;
         assert!(simulation.auditor().catalog.models.is_empty());
+        Ok(())
+    });
+}
+
+#[test]
+fn nights_are_counted_across_moves_and_the_twins_that_they_empty_are_freed() {
+    play(0..3, &[2, 2], async |simulation, client, _| {
+        let (cube, shares) = (problem(simulation, "cube:side=4,seed=1", 4), simulation.world().fleet.shares());
+        let (mut models, mut nights) = (vec![client.load(&cube).await?], Vec::new());
+        let mut problem = cube.clone();
+        // The model leaves a site after two nights, and returns after five.
+        for night in 0..8 {
+            if let 2 | 5 = night {
+                let layout = cube.layout.reshared(&shares[..if night == 2 { 1 } else { 2 }]).expect("these are shares");
+                problem = Rc::new(Problem { layout: layout.into(), ..Problem::clone(&cube) });
+                let twin = client.try_to_load_as(&problem, None, models.last().copied()).await?;
+                assert!(simulation.auditor().catalog.models.contains_key(&models[0]), "it shows where to return");
+                if night == 5 {
+                    models.iter().for_each(|model| simulation.auditor().expect_deletion(model.0));
+                }
+                models.push(twin.expect("nothing is wrong"));
+            }
+            let mut order = order(&night.to_string(), &problem);
+            order.options.keep_last = NonZeroU32::new(2);
+            let job = client.submit(models[models.len() - 1], &Rc::new(order)).await?;
+            nights.push(see_certified(client, job).await?.id);
+            if night < 6 {
+                simulation.auditor().expect_deletion(nights[night].0);
+            }
+            simulation.sleep(Duration::from_secs(20)).await;
+            let kept = BTreeSet::from_iter(simulation.auditor().catalog.job_lines().map(|job| job.id));
+            assert!(kept.iter().eq(&nights[night.saturating_sub(1)..]), "after night {night}: {kept:?}");
+        }
+        assert!(simulation.auditor().catalog.models.keys().eq(&models[2..]));
         Ok(())
     });
 }
