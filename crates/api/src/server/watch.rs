@@ -126,14 +126,19 @@ pub(super) async fn read_job(gateway: &Gateway, id: u64) -> Result<Arc<JobRecord
 }
 
 async fn next_change(gateway: Arc<Gateway>, id: u64, after_version: u64) -> Result<Job> {
+    // Before asking again, or a crowd of watchers would keep a new coordinator from its work.
+    const FIRST_PAUSE: Duration = Duration::from_millis(10);
+    const LONGEST_PAUSE: Duration = Duration::from_millis(160);
     // The coordinator tells of each change as soon as it is committed.
     let told = async {
+        let mut pause = FIRST_PAUSE;
         loop {
             match ask!(gateway, Request::Watch { job: JobId(id), after_version }, Reply::Job(job) => job) {
                 Ok(job) if job.version > after_version => return job,
                 // Whether the job is quiet, gone or out of reach is for the reads to say.
-                _ => sleep(Duration::from_millis(10)).await,
+                _ => sleep(pause).await,
             }
+            pause = LONGEST_PAUSE.min(2 * pause);
         }
     };
     // A worker that is cut off hears of no changes. It must say so, for the client to go elsewhere.

@@ -2,7 +2,7 @@
 
 use std::{
     net::SocketAddr,
-    sync::Mutex,
+    sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
 
@@ -23,7 +23,10 @@ const SLOWEST_BYTES_PER_SECOND: f64 = 500e3;
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// After a failure a member is asked last, for this many times as long as the failure wasted.
 const DISGRACE: u32 = 8;
-const MAX_IDLE_CONNECTIONS: usize = 4;
+/// A worker makes so many calls at a time for its clients, and as many again that need no majority.
+pub const CLIENT_CALLS_AT_ONCE: usize = 8;
+/// Enough for all of those, since a new connection costs etcd far more than a call.
+const MAX_IDLE_CONNECTIONS: usize = 2 * CLIENT_CALLS_AT_ONCE;
 const MAX_RESPONSE_BYTES: usize = 512 << 20;
 
 /// Whether a call that may have taken effect can be made again.
@@ -51,9 +54,18 @@ impl Gateway {
     pub fn new(credentials: &Credentials, members: &[SocketAddr]) -> Self {
         let endpoint = |&address| {
             let connector = credentials.dialer();
-            Endpoint { address, connector, idle: Mutex::default(), disgrace_ends: Mutex::default() }
+            Endpoint { address, connector, idle: Mutex::default(), disgrace_ends: Arc::default() }
         };
         Self { endpoints: members.iter().map(endpoint).collect() }
+    }
+
+    /// The same members, on connections of its own. What either learns of a failed member, both know.
+    pub fn with_other_connections(&self) -> Self {
+        let endpoint = |it: &Endpoint| {
+            let (connector, disgrace_ends) = (it.connector.clone(), it.disgrace_ends.clone());
+            Endpoint { address: it.address, connector, idle: Mutex::default(), disgrace_ends }
+        };
+        Self { endpoints: self.endpoints.iter().map(endpoint).collect() }
     }
 
     /// The member that a call would go to first.
@@ -87,7 +99,7 @@ pub struct Endpoint {
     address: SocketAddr,
     connector: transport::Dialer,
     idle: Mutex<Vec<Connection>>,
-    disgrace_ends: Mutex<Option<Instant>>,
+    disgrace_ends: Arc<Mutex<Option<Instant>>>,
 }
 
 type Connection = SendRequest<Full<Bytes>>;

@@ -40,6 +40,7 @@ impl Etcd {
         Ok(Self {
             credentials,
             members,
+            clients: super::Clients::beside(&gateway),
             gateway,
             prefix,
             identity,

@@ -4,6 +4,7 @@
 //! checks the store's *identity*, a random number that `freewheel init` wrote, so that an etcd which has been emptied is
 //! never taken for a cluster with nothing in it.
 
+mod clients;
 mod copied;
 mod fitness;
 mod founding;
@@ -34,6 +35,7 @@ use std::{
     time::Duration,
 };
 
+use clients::Clients;
 pub use copied::{SpentAnchors, is_a_copy, is_set_aside};
 pub use fitness::{check_version, holds_a_cluster};
 pub use founding::Founding;
@@ -84,7 +86,9 @@ fn with_slash(prefix: &str) -> String {
 pub(crate) struct Etcd {
     credentials: Credentials,
     members: Vec<SocketAddr>,
+    /// For the protocol, and so for the coordinator.
     gateway: Arc<Gateway>,
+    clients: Clients,
     prefix: String,
     identity: Identity,
     /// The latest that an answer has shown.
@@ -120,20 +124,26 @@ impl Etcd {
 
     /// `None` if the outcome is unknown.
     pub async fn transact(&self, transaction: &Transaction) -> Result<Option<Outcome>> {
-        match self.attempt(transaction).await {
+        self.transact_through(&self.gateway, transaction).await
+    }
+
+    async fn transact_through(&self, gateway: &Gateway, transaction: &Transaction) -> Result<Option<Outcome>> {
+        match self.attempt(gateway, transaction).await {
             // A member of an earlier etcd may have been left running. It answers only what needs no majority.
-            Err(_) if transaction.may_lag => self.attempt(&Transaction { may_lag: false, ..transaction.clone() }).await,
+            Err(_) if transaction.may_lag => {
+                self.attempt(gateway, &Transaction { may_lag: false, ..transaction.clone() }).await
+            }
             outcome => outcome,
         }
     }
 
-    async fn attempt(&self, transaction: &Transaction) -> Result<Option<Outcome>> {
+    async fn attempt(&self, gateway: &Gateway, transaction: &Transaction) -> Result<Option<Outcome>> {
         let known = self.revision.load(Relaxed);
         let writes = !transaction.writes.is_empty();
         let (repeat, _steady) =
             if writes { (Repeat::Never, Some(self.leadership.steady().await)) } else { (Repeat::Harmless, None) };
         let txn = translation::translate(&self.prefix, Some(self.identity), transaction);
-        let response = match self.gateway.transact_in_pages(&txn, repeat).await {
+        let response = match gateway.transact_in_pages(&txn, repeat).await {
             Ok(response) => response,
             Err(error) => {
                 tracing::warn!("no answer from etcd: {error}");

@@ -231,3 +231,35 @@ async fn leadership_follows_the_coordinator_and_loses_none_of_its_writes() {
         timeout(PATIENCE, leads).await.unwrap();
     }
 }
+
+#[tokio::test] // T1203
+async fn a_crowd_of_clients_opens_few_connections_and_the_protocol_waits_for_none_of_them() {
+    let cluster = Cluster::start(1);
+    let (member, relay) = (cluster.members[0].client, tokio::net::TcpListener::bind((own_host(), 0)).await.unwrap());
+    let (address, opened) = (relay.local_addr().unwrap(), Arc::new(AtomicU64::new(0)));
+    let count = opened.clone();
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = relay.accept().await {
+            count.fetch_add(1, Relaxed);
+            let Ok(mut far) = tokio::net::TcpStream::connect(member).await else { continue };
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+        }
+    });
+    let etcd = timeout(PATIENCE, Etcd::join(&cluster.credentials, &[address], "ours", None)).await.unwrap().unwrap();
+    let (etcd, mut calls, before) = (Arc::new(etcd), tokio::task::JoinSet::new(), opened.load(Relaxed));
+    for _ in 0..300 {
+        let etcd = etcd.clone();
+        calls.spawn(async move { etcd.transact_in_turn(etcd.await_turn(&get("k/")).await, &get("k/")).await });
+    }
+    // A call that times out on a starved machine takes the idle connections with it.
+    let failures = calls.join_all().await.iter().filter(|it| !matches!(it, Ok(Some(_)))).count();
+    assert!((opened.load(Relaxed) - before) as usize <= gateway::CLIENT_CALLS_AT_ONCE * (2 + failures));
+
+    let mut all_turns = Vec::new();
+    for _ in 0..gateway::CLIENT_CALLS_AT_ONCE {
+        all_turns.push(etcd.await_turn(&get("k/")).await);
+    }
+    assert!(timeout(JOIN_GAP, etcd.await_turn(&get("k/"))).await.is_err());
+    assert!(insist(&etcd, put("k/1", "the coordinator's")).await.unwrap().held);
+    drop(timeout(PATIENCE, etcd.await_turn(&Transaction { may_lag: true, ..get("k/") })).await.unwrap());
+}

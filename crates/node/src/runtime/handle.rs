@@ -215,8 +215,15 @@ impl Handle {
 
     pub(super) async fn transact(&self, transaction: Transaction) -> Result<Outcome, Refusal> {
         let alarm = self.0.commands.clone();
+        let turn = match &self.0.services.store {
+            Store::Etcd(etcd) => Some((etcd.clone(), etcd.await_turn(&transaction).await)),
+            Store::Memory(_) => None,
+        };
         self.with_services(|services| async move {
-            let outcome = services.store.transact(transaction).await;
+            let outcome = match turn {
+                Some((etcd, turn)) => etcd.transact_in_turn(turn, &transaction).await,
+                None => services.store.transact(transaction).await,
+            };
             // A worker that holds no seat would otherwise never start again, and a restore would wait for it.
             if let Err(error @ Error::StoreRestored) = &outcome {
                 alarm.send(Command::Fail(error.clone())).ok();

@@ -29,6 +29,7 @@ pub type Outbound = tokio_rustls::client::TlsStream<Wire>;
 pub type Inbound = tokio_rustls::server::TlsStream<TcpStream>;
 
 /// Whom to trust, what to present, and by which way.
+#[derive(Clone)]
 pub struct Dialer {
     pub tls: TlsConnector,
     pub routes: Routes,

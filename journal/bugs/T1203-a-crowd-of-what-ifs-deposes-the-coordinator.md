@@ -1,0 +1,15 @@
+# T1203 A crowd of what-ifs deposed the coordinator
+
+Status: fixed
+
+Found by: an independent test, under ten times the load.
+
+Tests: `crates/node/src/etcd/tests.rs::a_crowd_of_clients_opens_few_connections_and_the_protocol_waits_for_none_of_them`
+
+**How it showed.** With 200 small what-ifs at once on two cores, etcd took 14,927 new connections, the coordinator changed twice, and a night of high priority took 76 s for 3.
+
+**Cause.** A worker made any number of calls to etcd at once, and kept four connections. Each other call was a TLS handshake, and one timeout dropped the connections that the coordinator used too. A watcher that was refused asked again every 10 ms.
+
+**Fix.** A worker makes eight calls at a time for its clients, and eight more that need no majority, on connections that stay open. The protocol has its own, and waits for no turn. Watchers back off.
+
+**Cost.** A worker answers at most eight linearizable reads in each round trip of etcd's. The night's own reads wait in line with the others, and users get no fair shares.
