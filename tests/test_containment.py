@@ -30,7 +30,6 @@ from freewheel import layered
 from lab import wait_until
 from lab.build import ROOT, program
 from local_cluster import LocalCluster
-from open_bugs import Breach, promised
 from operated_cluster import OperatedCluster
 from support import freewheel
 from test_zarr import plain, write
@@ -262,10 +261,7 @@ def test_a_job_that_is_refused_for_its_models_rows_is_told_why_although_its_uplo
     assert error["kind"] == "defect" and "planted in check" in error["message"]
 
 
-TAKEN_FOR_MEMORY = pytest.mark.xfail(raises=Breach, strict=False, reason="N768: the kills may be put down to memory")
-
-
-@pytest.mark.parametrize("how", [pytest.param(signal.SIGKILL, marks=TAKEN_FOR_MEMORY), signal.SIGABRT])
+@pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGABRT])
 def test_no_number_of_kills_from_outside_is_counted_against_a_job(cluster, how):
     """The job cannot get past its set-up while its workers are killed, since a read of the pipe never returns."""
     os.mkfifo(pipe := cluster.home / "defect")
@@ -285,9 +281,7 @@ def test_no_number_of_kills_from_outside_is_counted_against_a_job(cluster, how):
             assert process.wait(30) == -how, name
         os.close(writer)
     job = cluster.until(f"/v1/jobs/{job['id']}", lambda job: job["state"] in ("converged", "not-certified"))
-    assert job["certified"] or "does not fit in memory" in job["message"], job
-    with promised():
-        assert job["certified"], job["message"]
+    assert job["certified"], job["message"]
 
 
 @pytest.mark.parametrize(("layers", "convertible"), [(1, True), (2, False)])

@@ -16,14 +16,19 @@ use serde::{Deserialize, Serialize};
 /// for the second time.
 const GROWING: Duration = Duration::from_secs(2);
 const STEADY: Duration = Duration::from_secs(10);
-/// A new peak is this much over the last, or a sixteenth of it if that is more. Small jobs never grow by the second figure.
+/// A new peak is this much over the last, or a sixteenth of it if that is more.
 const LEAST_STEP: u64 = 1 << 20;
+/// Less growth than this is no evidence against its work.
 const LEAST_GROWTH: u64 = 4 << 20;
+/// A new process takes up to so much for its threads, its connections and its own code, whatever its work. That is evidence
+/// only against work which could itself have taken the [`LEAST_GROWTH`].
+const WARMING_UP: u64 = 48 << 20;
 /// After so many deaths it keeps under the load that killed it last.
 const DEATHS: u32 = 3;
 /// A load is at most this many times the memory that it takes, as `tests/test_room.py` checks. So a worker that was
 /// killed long before it had set up its load need not find its limit by many more deaths.
 const MOST_OVERESTIMATE: u64 = 2;
+const MOST_UNDERESTIMATE: u64 = 2;
 const MOST_STREAKS: usize = 16;
 const LIMIT_LASTS: Duration = Duration::from_secs(300);
 
@@ -135,7 +140,9 @@ impl Growth {
             load: if has_work { self.greatest_load.clone() } else { Load::default() },
             growth_bytes: self.peak_bytes - self.idle_bytes,
         };
-        let is_growing = self.grew_at.is_some_and(|grew_at| now < grew_at + GROWING);
+        let is_its_works = self.peak_bytes - self.idle_bytes > WARMING_UP
+            || self.greatest_load.bytes.saturating_mul(MOST_UNDERESTIMATE) >= LEAST_GROWTH;
+        let is_growing = is_its_works && self.grew_at.is_some_and(|grew_at| now < grew_at + GROWING);
         Note { streaks: self.streaks.clone(), growing: is_growing.then(death) }
     }
 
@@ -217,6 +224,16 @@ mod tests {
         assert_eq!(limit_after(&[&[120], &[180], &[180]]), Some(144));
         assert_eq!(limit_after(&[&[50], &[50], &[50], &[40]]), Some(32));
         assert_eq!(limit_after(&[&[9000], &[9000], &[9000]]), Some(160));
+    }
+
+    #[test] // N768
+    fn warming_up_is_not_held_against_work_that_is_far_too_small_for_it() {
+        let lessons = |grown_mb: u64| {
+            let tiny = Load { bytes: 300_000, ..load(&[1], 0) };
+            let live = |left, _| Growth::new(left, 5 * MB).observe(Duration::ZERO, (5 + grown_mb) * MB, tiny.clone());
+            Growth::new((0..9).fold(Note::default(), live), 5 * MB).lessons(Duration::ZERO).len()
+        };
+        assert_eq!([10, 100].map(lessons), [0, 1]);
     }
 
     #[test]
