@@ -50,6 +50,14 @@ def off_the_network():
 
 
 @pytest.fixture(scope="session", autouse=True)
+def waiting_for_sites():
+    """Many tests take a site away to see what waits for it, and their small models would move within seconds.
+
+    Those that are about moves state a time of their own, or take this one away."""
+    os.environ["FREEWHEEL_RELOCATE_AFTER"] = "300"
+
+
+@pytest.fixture(scope="session", autouse=True)
 def interruptible():
     """A shell starts a background job with Ctrl-C ignored, and every process that a test starts would inherit that."""
     signal.signal(signal.SIGINT, signal.default_int_handler)

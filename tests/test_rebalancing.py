@@ -353,3 +353,16 @@ def test_a_night_waits_for_the_move_of_a_model_whose_name_once_meant_another(tmp
         night = write_stresses(valley.assign(recharge=2 * valley.recharge), tmp_path / "night.zarr")
         outcome = cluster.run("submit", "valley", "--stresses", night, "--wait")
         assert outcome.json()["certified"] and outcome.json()["model"] != model
+
+
+def test_by_default_work_soon_leaves_a_site_that_is_down_to_one_machine(tmp_path, monkeypatch):
+    monkeypatch.delenv("FREEWHEEL_RELOCATE_AFTER")
+    with Sites(tmp_path, "--sites=3", "--workers=6") as cluster:
+        cluster.run("load", "basin:side=48", "--blocks", 6).json()
+        job = cluster.ask("POST", "/v1/jobs", {"model": "basin"} | ENDLESS)
+        cluster.stop(cluster.at(2)[-1])
+        # A command is stopped after four minutes, so a wait of five would fail.
+        night = cluster.run("submit", "basin", "--night", 1, "--wait").json()
+        assert night["certified"]
+        assert "site2" not in cluster.ask("GET", f"/v1/models/{night['model']}/layout")["sites"]
+        wait_until(lambda: cluster.ask("GET", f"/v1/jobs/{job['id']}")["model"] != job["model"], "the other job's move")

@@ -37,7 +37,8 @@ pub struct Config {
     /// How long it takes over reading and checking all of its blobs, which it does over and over.
     pub scrub_interval: Duration,
     /// How long a site must have been silent, or unable to store, before the work that waits for it moves unasked.
-    pub relocate_after: Duration,
+    /// With `None`, as long as that move would take.
+    pub relocate_after: Option<Duration>,
     /// How many of the jobs that ended last are kept out of the archive, where they are quicker to read and start from.
     pub recent_jobs: usize,
     /// Whether the jobs that it coordinates run strictly in turn, in the order in which they were submitted.

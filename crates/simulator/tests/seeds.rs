@@ -3,7 +3,7 @@
 use freewheel_simulator::{
     Breach, FIRST_THREADED_SEED, Statistics, VARIED_EVERY, simulate, simulate_chain, simulate_crowd,
     simulate_failing_disks, simulate_hollows, simulate_late_crowd, simulate_lost_site, simulate_lost_store,
-    simulate_repair, simulate_restore, simulate_series, simulate_sickness, simulate_switches,
+    simulate_repair, simulate_restore, simulate_series, simulate_sickness, simulate_switches, simulate_unattended_site,
 };
 
 /// Runs them on two threads, and checks that they did not pass for want of these things to judge.
@@ -56,6 +56,12 @@ fn a_store_that_is_lost_is_restored_with_all_that_clients_were_told() {
 fn jobs_end_without_a_lost_site_and_go_on_from_their_results_once_it_is_rebuilt() {
     let having = ["jobs ended without a site", "jobs submitted again by the cluster", "results carried to other sites"];
     assert_clean(simulate_lost_site, (0..12).chain([2730004410]).collect(), &having);
+}
+
+#[test]
+fn work_soon_leaves_a_site_that_is_lost_or_has_one_machine_left_and_returns_unasked() {
+    let having = ["sites left with one machine", "moves that began in time", "models that returned unasked"];
+    assert_clean(simulate_unattended_site, (0..16).collect(), &having);
 }
 
 #[test]

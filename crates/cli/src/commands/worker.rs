@@ -77,8 +77,9 @@ pub struct Worker {
     #[arg(long, value_name = "SECONDS", default_value = "21600", value_parser = seconds)]
     scrub_interval: Duration,
     /// How long a site may be silent, or unable to store, before the work that waits for it moves to the others
-    #[arg(long, env = "FREEWHEEL_RELOCATE_AFTER", value_name = "SECONDS", default_value = "300", value_parser = seconds)]
-    relocate_after: Duration,
+    /// [default: as long as the move would take, from 5 to 300]
+    #[arg(long, env = "FREEWHEEL_RELOCATE_AFTER", value_name = "SECONDS", value_parser = seconds)]
+    relocate_after: Option<Duration>,
     /// The most memory to take. It also keeps within its control groups, its ulimits and its share of the machine
     // It gains a limit that the worker keeps within from the start. It is off by default because a worker reads its
     // control groups, its ulimits and its machine for itself. Turn it on if anything but the kernel kills by size.

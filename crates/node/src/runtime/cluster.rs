@@ -59,7 +59,7 @@ pub struct NodeOptions {
     pub threads: Option<usize>,
     pub checkpoint_interval: Duration,
     pub scrub_interval: Duration,
-    pub relocate_after: Duration,
+    pub relocate_after: Option<Duration>,
     // Off by default: see `Worker::one_job_at_a_time` in crates/cli/src/commands/worker.rs.
     pub one_job_at_a_time: bool,
     /// A limit on its memory, beside those that it can find for itself.

@@ -41,7 +41,7 @@ pub fn start_embedded(threads: usize) -> Result<Handle> {
         rack: String::new(),
         makes_third_copies: false,
         off_site_bytes_per_s: 0.0,
-        relocate_after: Duration::MAX,
+        relocate_after: Some(Duration::MAX),
         recent_jobs: Config::RECENT_JOBS,
         one_job_at_a_time: false,
         folder: Default::default(),

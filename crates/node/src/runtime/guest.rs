@@ -104,7 +104,7 @@ impl Guest {
             threads,
             checkpoint_interval: Duration::MAX,
             scrub_interval: Duration::MAX,
-            relocate_after: Duration::MAX,
+            relocate_after: Some(Duration::MAX),
             one_job_at_a_time: false,
             memory_bytes,
         };

@@ -172,7 +172,7 @@ impl Coordinator {
         let is_superseded = |&former: &ModelId| {
             let mut parents = catalog.models.values().filter_map(|it| Some(it.derivation.as_ref()?.parent));
             let mut series = catalog.series.values().flat_map(|it| it.moved_to.into_iter().chain([it.spec.model]));
-            self.site_left(former, newest.id, sites).is_none()
+            self.sites_left(former, newest.id, sites).next().is_none()
                 && !parents.any(|it| it == former)
                 && !series.any(|it| it == former)
                 && Reckoning::new(self, sites).are_whole(newest.id, &[newest.rows.id, newest.rhs.id]) == Some(true)

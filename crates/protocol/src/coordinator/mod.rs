@@ -19,6 +19,7 @@ mod jobs;
 mod ledger;
 mod losses;
 mod models;
+mod move_time;
 mod numbering;
 mod orders;
 mod ownership;
@@ -75,7 +76,7 @@ pub(crate) struct Coordinator {
     /// See [`Orders::sites`](crate::notice::Orders::sites). At first they are its predecessor's.
     pub keeping_sites: Vec<String>,
     checkpoint_interval: Duration,
-    relocate_after: Duration,
+    relocate_after: Option<Duration>,
     recent_jobs: usize,
     one_job_at_a_time: bool,
     took_office: Time,

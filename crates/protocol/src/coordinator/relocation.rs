@@ -141,10 +141,15 @@ impl Coordinator {
         earlier.filter(|it| it.name == newest.name && it.derivation.is_none()).map(|it| it.id)
     }
 
-    /// A site of the cluster at which the `former` twin has blocks, and the `newest` has none.
-    pub(super) fn site_left<'a>(&self, former: ModelId, newest: ModelId, sites: &'a Sites) -> Option<&'a Site> {
-        let [was, is] = [former, newest].map(|model| self.ledger.wanted.layouts[&model].distinct_sites());
-        was.difference(&is).find_map(|&site| sites.0.get(site))
+    /// The sites of the cluster at which the `former` twin has blocks, and the `newest` has none.
+    pub(super) fn sites_left<'a>(
+        &'a self,
+        former: ModelId,
+        newest: ModelId,
+        sites: &'a Sites,
+    ) -> impl Iterator<Item = &'a Site> {
+        let [was, is] = [former, newest].map(|model| &self.ledger.wanted.layouts[&model].sites);
+        was.iter().filter(|site| !is.contains(site)).filter_map(|site| sites.0.get(site))
     }
 
     /// Whether a job on the `former` model may be repeated on this one: its twin, or the same equations under the name that

@@ -1,9 +1,12 @@
 //! Going on without a site when no operator is there to load the models again.
 //!
-//! Once a site has been away for [the stated time](crate::Config::relocate_after), each model that some work waits for
+//! Once a site has been away for [long enough](super::move_time), each model that some work waits for
 //! is given a [twin](super::relocation) at the other sites. A job that cannot follow by itself then has its submission
 //! repeated, or its own vectors copied. Both take the stores, so they are [chores](Chore). Nothing here is recorded: a new coordinator finds the same
 //! work waiting, and counts the time afresh.
+//!
+//! When the site has been well again for a while, the model is given another twin, with a share there. Its earlier twin
+//! shows that it had one.
 
 use std::{
     cmp::Reverse,
@@ -13,7 +16,8 @@ use std::{
 
 use super::{
     Coordinator,
-    sites::{ADVICE, Sites},
+    move_time::time_to_move,
+    sites::{ADVICE, Site, Sites},
     survival::Reckoning,
 };
 use crate::{
@@ -29,6 +33,9 @@ const PROMISED_TRIES: u32 = 3;
 const AFTERMATH: Duration = Duration::from_secs(15);
 /// A user's own load that has been silent for longer is not waited for.
 const LOAD_SILENCE: Duration = Duration::from_secs(600);
+/// A site that has just come back may well go again, and no work waits for a model to return. So the site must first be well
+/// for this many times the wait before a move.
+const WAITS_BEFORE_A_RETURN: u32 = 12;
 /// Each move reads the store several times, and thousands at once would cost the coordinator its seat.
 const MOVES_AT_ONCE: usize = 48;
 /// So that a twin which is slow to take its jobs keeps no others out.
@@ -45,6 +52,8 @@ pub(super) struct Rescues {
 enum Rescued {
     Model(ModelId),
     Job(JobId, ModelId),
+    /// The model is to get back its share at a site that it has left.
+    Return(ModelId),
 }
 
 #[derive(Default)]
@@ -92,14 +101,19 @@ impl Coordinator {
 
     /// What is being done about a model that has blocks at a site which is away, to follow a sentence.
     pub(super) fn outlook(&self, model: ModelId, sites: &Sites) -> String {
-        match self.effort_for(model, sites).map(|effort| &effort.failure) {
-            Some(Some(failure)) => format!(". The cluster could not move the model by itself: {}", failure.note),
-            Some(None) => format!(
+        match self.needs_a_twin(model, sites).zip(self.effort_for(model, sites).map(|effort| &effort.failure)) {
+            Some((_, Some(failure))) => format!(". The cluster could not move the model by itself: {}", failure.note),
+            Some((heir, None)) => format!(
                 ". The cluster moves the model by itself once the site has been away for {} s",
-                self.relocate_after.as_secs()
+                self.wait_before_moving(heir, sites).as_secs()
             ),
             None => String::new(),
         }
+    }
+
+    fn wait_before_moving(&self, model: ModelId, sites: &Sites) -> Duration {
+        let catalog = &self.ledger.wanted;
+        self.relocate_after.unwrap_or_else(|| time_to_move(&catalog.models[&model], &catalog.layouts[&model], sites))
     }
 
     fn effort_for(&self, model: ModelId, sites: &Sites) -> Option<&Effort> {
@@ -113,6 +127,7 @@ impl Coordinator {
             in_need.append(&mut self.in_need(sites));
         } else {
             self.rescues.asked_for.clear();
+            in_need.append(&mut self.able_to_return(sites));
         }
         let mut due = Vec::new();
         for rescued in in_need {
@@ -121,7 +136,11 @@ impl Coordinator {
                 effort.chore = None;
             } else if effort.chore.is_none() && now >= effort.next_try {
                 match rescued {
-                    Rescued::Model(model) => effort.chore = Some(self.rescue_chore(model, ChoreWork::Relocate)),
+                    // It was left as it is, as a model is that is too small for more sites.
+                    Rescued::Return(_) if effort.tries > 0 && effort.failure.is_none() => {}
+                    Rescued::Model(model) | Rescued::Return(model) => {
+                        effort.chore = Some(self.rescue_chore(model, ChoreWork::Relocate))
+                    }
                     Rescued::Job(job, twin) => due.push((job, twin)),
                 }
             }
@@ -162,7 +181,7 @@ impl Coordinator {
     }
 
     fn rescue_chore(&mut self, model: ModelId, work: ChoreWork) -> Chore {
-        tracing::info!(%model, "moving work away from a site");
+        tracing::info!(%model, "moving work between sites");
         Chore { id: self.next_chore(), series: Chore::NO_SERIES, attempt: 0, model, work }
     }
 
@@ -176,6 +195,18 @@ impl Coordinator {
             (self.may_move(job) && (is_repeated || is_carried)).then_some(Rescued::Job(job.id, twin))
         });
         jobs.collect()
+    }
+
+    fn able_to_return(&self, sites: &Sites) -> BTreeSet<Rescued> {
+        let (mut newest_called, mut returns) = (BTreeMap::new(), BTreeSet::new());
+        for model in self.ledger.wanted.models.values().rev().filter(|model| model.derivation.is_none()) {
+            let newest = *newest_called.entry(&model.name).or_insert(model.id);
+            let is_back = |site: &Site| site.well_for / WAITS_BEFORE_A_RETURN >= self.wait_before_moving(newest, sites);
+            if newest != model.id && self.sites_left(model.id, newest, sites).any(is_back) {
+                returns.insert(Rescued::Return(newest));
+            }
+        }
+        returns
     }
 
     fn in_need(&self, sites: &Sites) -> BTreeSet<Rescued> {
@@ -209,8 +240,10 @@ impl Coordinator {
                 let is_in_hand = by_hand.any(|load| {
                     load.name == *name && sites.away(&load.layout).is_none() && now < load.wait.asked_at + LOAD_SILENCE
                 });
-                sites.time_away(&catalog.layouts[&model]) >= self.relocate_after && !is_in_hand
+                sites.time_away(&catalog.layouts[&model]) >= self.wait_before_moving(model, sites) && !is_in_hand
             }
+            // Its own jobs come first.
+            Rescued::Return(model) => catalog.jobs.values().all(|job| job.state.has_ended() || job.model != model),
             Rescued::Job(_, twin) => self.ledger.agreed.models.contains_key(&twin),
         }
     }

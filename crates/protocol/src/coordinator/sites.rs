@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use freewheel_model::{BlockId, Layout};
 
+use super::move_time::SHORTEST_WAIT;
 use crate::{
     Culprit, DatasetId, JobId, Manifest, Refusal, RunId, SiteView, SnapshotNumber, Time, WorkerId,
     defect::Defects,
@@ -28,6 +29,8 @@ pub(super) const ADVICE: &str =
 pub(super) struct LastWell {
     heard_at: Time,
     stored_at: Time,
+    /// When it was last absent or stuck.
+    failed_at: Time,
 }
 
 pub(super) struct Sites(pub BTreeMap<String, Site>);
@@ -39,9 +42,10 @@ pub(super) struct Site {
     pub reachable: bool,
     pub is_absent: bool,
     pub covers: Option<Arc<Covers>>,
-    /// It is absent, or has been stuck for as long as work waits for a site while another is well. Work on it may move.
+    /// It is absent, or has been stuck for the least time that work waits for a site while another is well. Work on it may move.
     pub is_away: bool,
     unwell_for: Duration,
+    pub well_for: Duration,
     /// Why, if it is.
     stuck: Option<String>,
     pub round_trip: Duration,
@@ -58,7 +62,7 @@ impl Sites {
         directory: &Directory,
         post: &Post,
         copies: usize,
-        relocate_after: Duration,
+        relocate_after: Option<Duration>,
         last_well: &mut BTreeMap<String, LastWell>,
     ) -> Self {
         let sites = directory.leads.iter().map(|(name, lead)| {
@@ -69,7 +73,8 @@ impl Sites {
             let reachable = state.is_some() && !post.is_silent(now, lead.worker, 1);
             let (progress, round_trip) =
                 (heard.and_then(|heard| heard.site_pulse.clone()), post.round_trip(lead.worker));
-            let last = last_well.entry(name.clone()).or_insert(LastWell { heard_at: now, stored_at: now });
+            let last =
+                last_well.entry(name.clone()).or_insert(LastWell { heard_at: now, stored_at: now, failed_at: now });
             if reachable {
                 last.heard_at = now;
             }
@@ -79,6 +84,9 @@ impl Sites {
             }
             let (is_absent, stuck) =
                 (now >= last.heard_at + ABSENCE, trouble.filter(|_| now >= last.stored_at + LASTING_TROUBLE));
+            if is_absent || stuck.is_some() {
+                last.failed_at = now;
+            }
             let covers = heard.and_then(|heard| heard.covers.clone()).filter(|covers| covers.term == lead.term);
             let is_about_to_report = now < last.heard_at + REPORTING && !post.is_silent(now, lead.worker, 1);
             let report = heard.and_then(|heard| heard.site_witnessed.as_ref());
@@ -91,6 +99,7 @@ impl Sites {
                 is_absent,
                 is_away: is_absent,
                 unwell_for: now - last.heard_at.min(last.stored_at),
+                well_for: now - last.failed_at,
                 covers,
                 stuck,
                 round_trip,
@@ -102,6 +111,7 @@ impl Sites {
         });
         let mut sites = Self(sites.collect());
         if sites.has_one_that_is_well() {
+            let relocate_after = relocate_after.unwrap_or(SHORTEST_WAIT);
             sites
                 .0
                 .values_mut()

@@ -14,7 +14,7 @@ use clap::Parser;
 use freewheel_simulator::{
     Statistics, VARIED_EVERY, print_trace, simulate, simulate_chain, simulate_crowd, simulate_failing_disks,
     simulate_hollows, simulate_lost_site, simulate_lost_store, simulate_repair, simulate_restore, simulate_series,
-    simulate_sickness, simulate_switches,
+    simulate_sickness, simulate_switches, simulate_unattended_site,
 };
 
 #[global_allocator]
@@ -65,6 +65,9 @@ struct Arguments {
     /// Has each seed's fleet lose a site under a job, and go on without an operator.
     #[arg(long, conflicts_with_all = ["series", "sick", "switches", "chain", "crowd", "failing", "repair", "restore", "hollows", "lost_store"])]
     lost_site: bool,
+    /// With that, lets work move as soon as it pays, and the model return by itself.
+    #[arg(long, requires = "lost_site")]
+    unattended: bool,
     /// Adds to each seed's storm guests that come, suffer and go.
     #[arg(long, conflicts_with_all = ["series", "sick", "switches", "chain", "crowd", "failing", "repair", "restore", "hollows", "lost_store", "disaster", "lost_site"])]
     guests: bool,
@@ -109,6 +112,7 @@ fn main() -> ExitCode {
         restore,
         lost_store,
         lost_site,
+        unattended,
         guests,
         replay,
         level,
@@ -130,6 +134,7 @@ fn main() -> ExitCode {
         _ if repair => (simulate_repair, "simulate --repair"),
         _ if restore => (simulate_restore, "simulate --restore"),
         _ if lost_store => (simulate_lost_store, "simulate --lost-store"),
+        _ if unattended => (simulate_unattended_site, "simulate --lost-site --unattended"),
         _ if lost_site => (simulate_lost_site, "simulate --lost-site"),
         _ if crowd => (simulate_crowd, "simulate --crowd"),
         _ => (simulate, "simulate"),

@@ -1,7 +1,7 @@
 //! A site goes away under one job, and another is submitted meanwhile. Both must end with no operator, though a storm strikes
 //! just as they are being moved. Then the site is rebuilt and given its share, and a job goes on from an earlier result.
 
-use std::{collections::BTreeSet, pin::pin, rc::Rc, time::Duration};
+use std::{cell::Cell, collections::BTreeSet, pin::pin, rc::Rc, time::Duration};
 
 use freewheel_model::SiteShare;
 use freewheel_protocol::{
@@ -18,12 +18,21 @@ use crate::{
 
 /// A try that has taken longer is begun again, on whatever the model's name means by then.
 const LONGEST_TRY: Duration = Duration::from_secs(12);
+/// With no stated time, work on a model as small as these waits for so long. A site takes longer to be found absent.
+const SHORTEST_WAIT: Duration = Duration::from_secs(5);
+/// By then it is moving, if nothing else is wrong. That allows for a new coordinator.
+const PROMPT_MOVE: Duration = Duration::from_secs(25);
+/// A site must be well for so long before a model returns to it.
+const PROBATION: Duration = Duration::from_secs(60);
 
 #[derive(Clone)]
 struct Plot {
     simulation: Simulation,
     problem: Rc<Problem>,
     site: usize,
+    /// When a worker was first given a chore.
+    first_move: Rc<Cell<Option<Duration>>>,
+    is_rebuilt: bool,
 }
 
 pub(super) async fn lose_a_site(simulation: &Simulation, client: &Client, mut dice: Dice) -> Result<(), Breach> {
@@ -33,7 +42,9 @@ pub(super) async fn lose_a_site(simulation: &Simulation, client: &Client, mut di
     }
     let fleet = Fleet { blocks: 1, ..simulation.world().fleet.clone() };
     let problem = Rc::new(Problem::draw("common", &fleet.shares(), &fleet, &mut dice));
-    let plot = Plot { simulation: simulation.clone(), problem, site: dice.count(0..=fleet.sites.len() - 1) };
+    let (site, first_move) = (dice.count(0..=fleet.sites.len() - 1), Rc::default());
+    let plot = Plot { simulation: simulation.clone(), problem, site, first_move, is_rebuilt: false };
+    let (is_unattended, wait) = (fleet.relocate_after.is_none(), fleet.relocate_after.unwrap_or(SHORTEST_WAIT));
     let mut order = |key: &str, earlier| draw_order(key.into(), &plot.problem, earlier, &fleet, &mut dice);
     client.await_cluster().await?;
     client.load(&plot.problem).await?;
@@ -44,11 +55,11 @@ pub(super) async fn lose_a_site(simulation: &Simulation, client: &Client, mut di
 
     simulation.sleep(dice.seconds(0.001, 0.5)).await;
     let (is_sick, lost_at) = (dice.chance(0.25), simulation.now());
-    let victims = plot.strike(is_sick, &mut dice);
+    let victims = plot.strike(is_sick, is_unattended && !is_sick && dice.chance(0.5), &mut dice);
     let (has_storm, storm_dice, delay) = (!is_sick && dice.chance(0.7), dice.fork(), dice.seconds(0.01, 60.0));
     let storm = async {
         if has_storm {
-            simulation.sleep(RELOCATE_AFTER - Duration::from_secs(1)).await;
+            simulation.sleep(wait - Duration::from_secs(1)).await;
             // Each new coordinator counts the time afresh.
             simulation.world().note_fault(RELOCATE_AFTER);
             faults::storm(simulation, storm_dice).1.await?;
@@ -61,13 +72,31 @@ pub(super) async fn lose_a_site(simulation: &Simulation, client: &Client, mut di
         plot.solve(client, &tonight).await
     };
     let work = try_join3(plot.see_through(client, &under_way, job), later, storm);
-    let (_, tonight, ()) = during(plot.do_chores(lost_at, dice.fork()), work).await?;
+    let (_, tonight, ()) = during(plot.do_chores(lost_at + wait.mul_f64(0.95), dice.fork()), work).await?;
+    if let Some(began) = plot.first_move.get().filter(|_| is_unattended && !has_storm && !is_sick) {
+        let is_prompt = began < lost_at + PROMPT_MOVE.max(delay + SHORTEST_WAIT);
+        require!(Progress, is_prompt, "work waited {:.0?} for a site", began - lost_at);
+        simulation.auditor().count("moves that began in time");
+    }
     if tonight.model != last_night.model {
         simulation.auditor().count("jobs ended without a site");
     }
 
     plot.rebuild(&victims, !is_sick && dice.chance(0.5));
+    let rebuilt_at = simulation.now();
     client.await_cluster().await?;
+    if is_unattended && plot.has_left_the_site() {
+        let plot = Plot { is_rebuilt: true, ..plot.clone() };
+        simulation.world().note_fault(PROBATION);
+        let has_returned = async {
+            while plot.has_left_the_site() {
+                simulation.sleep(Duration::from_secs(1)).await;
+            }
+            Ok(())
+        };
+        during(plot.do_chores(rebuilt_at + PROBATION.mul_f64(0.95), dice.fork()), has_returned).await?;
+        simulation.auditor().count("models that returned unasked");
+    }
     while plot.within_time(plot.reshare(client, plot.newest().0, &fleet.shares())).await?.is_none() {}
     let guess = tonight.result.map_or(Source::Default, |_| Source::ResultOf(tonight.id));
     // An earlier result may be so good that float64 leaves no reduction to gain.
@@ -81,10 +110,17 @@ pub(super) async fn lose_a_site(simulation: &Simulation, client: &Client, mut di
 }
 
 impl Plot {
-    fn strike(&self, is_sick: bool, dice: &mut Dice) -> Vec<Node> {
+    fn strike(&self, is_sick: bool, leaves_one: bool, dice: &mut Dice) -> Vec<Node> {
         self.simulation.auditor().note_fault(format_args!("losing site {}, by its disks alone: {is_sick}", self.site));
+        if leaves_one {
+            self.simulation.auditor().count("sites left with one machine");
+        }
         let (world, death) = (&mut *self.simulation.world(), dice.pick(&[Death::Killed, Death::PowerLoss]));
-        let victims = Vec::from_iter(world.nodes().filter(|&node| world[node].site == self.site));
+        let mut victims = Vec::from_iter(world.nodes().filter(|&node| world[node].site == self.site));
+        if leaves_one {
+            let spared = world[dice.pick(&victims)].machine;
+            victims.retain(|&node| world[node].machine != spared);
+        }
         // Disks are found to hang only once something is written to them.
         world.note_fault(RELOCATE_AFTER * if is_sick { 2 } else { 1 });
         for &node in &victims {
@@ -118,6 +154,11 @@ impl Plot {
         (model, Rc::new(Problem { layout, ..Problem::clone(&self.problem) }))
     }
 
+    fn has_left_the_site(&self) -> bool {
+        let site = Fleet::site_name(self.site);
+        self.problem.layout.sites.contains(&site) && !self.newest().1.layout.sites.contains(&site)
+    }
+
     async fn within_time<T>(
         &self,
         attempt: impl Future<Output = Result<Option<T>, Breach>>,
@@ -146,17 +187,22 @@ impl Plot {
     /// A storm may destroy both copies of a twin's block, which is more than the promises allow. The user then loads it again.
     async fn mend(&self, client: &Client) -> Result<(), Breach> {
         let problem = self.newest().1;
-        if problem.layout != self.problem.layout {
+        if self.may_be_damaged(&problem) {
             self.within_time(async { Ok(client.try_to_load(&problem, None).await?.ok()) }).await?;
         }
         self.simulation.sleep(Duration::from_secs(1)).await;
         Ok(())
     }
 
+    /// So may the first model's blocks be, at a site that was left with one machine.
+    fn may_be_damaged(&self, newest: &Problem) -> bool {
+        newest.layout != self.problem.layout || self.simulation.world().fleet.relocate_after.is_none()
+    }
+
     async fn see_through(&self, client: &Client, order: &Order, mut job: JobRecord) -> Result<JobRecord, Breach> {
         while !job.state.has_ended() {
             let (model, problem) = self.newest();
-            if job.state == JobState::Paused && job.model == model && problem.layout != self.problem.layout {
+            if job.state == JobState::Paused && job.model == model && self.may_be_damaged(&problem) {
                 self.mend(client).await?;
                 self.try_to_submit(client, order).await?;
             }
@@ -176,15 +222,16 @@ impl Plot {
     }
 
     /// What the API does for whichever workers believe that they coordinate. Never returns.
-    async fn do_chores(&self, lost_at: Duration, mut dice: Dice) -> Result<(), Breach> {
+    async fn do_chores(&self, earliest: Duration, mut dice: Dice) -> Result<(), Breach> {
         let mut begun = BTreeSet::new();
         loop {
             let nodes = Vec::from_iter(self.simulation.world().nodes());
             for node in nodes {
                 let chores = self.simulation.world().chores(node);
                 for chore in chores.iter().filter(|chore| begun.insert(chore.id)) {
-                    let waited = self.simulation.now() - lost_at;
-                    require!(TrueAnswers, waited > RELOCATE_AFTER.mul_f64(0.95), "work was moved after {waited:.0?}");
+                    let now = self.simulation.now();
+                    require!(TrueAnswers, now > earliest, "work was moved {:.0?} too soon", earliest - now);
+                    self.first_move.set(self.first_move.get().or(Some(now)));
                     self.simulation.spawn(self.clone().see_to(node, chore.clone(), dice.fork()));
                 }
             }
@@ -196,7 +243,9 @@ impl Plot {
         let (client, is_wanted) =
             (Client::new(&self.simulation, dice.fork()), || self.simulation.world().chores(node).contains(&chore));
         let mut shares = self.simulation.world().fleet.shares();
-        shares.remove(self.site);
+        if !self.is_rebuilt {
+            shares.remove(self.site);
+        }
         let work = async {
             let done = match &chore.work {
                 _ if dice.chance(0.05) => None,

@@ -153,6 +153,11 @@ pub fn simulate_lost_site(seed: u64) -> Result<Statistics, Breach> {
     simulate_story(seed, lost_site::lose_a_site)
 }
 
+/// The same, but the site may keep one machine, work waits only as long as its move would take, and the model returns unasked.
+pub fn simulate_unattended_site(seed: u64) -> Result<Statistics, Breach> {
+    simulate_reshaped(seed, |fleet, _| fleet.relocate_after = None, lost_site::lose_a_site)
+}
+
 /// The seed's fleet works in a storm, with guests that come and go.
 pub fn simulate_guests(seed: u64) -> Result<Statistics, Breach> {
     simulate_reshaped(seed, guests::reshape, guests::work_with_guests)

@@ -31,6 +31,8 @@ pub struct Fleet {
     /// The time from an input to the worker's next poll. Inputs that come meanwhile are handled together.
     pub reaction: Duration,
     pub checkpoint_interval: Duration,
+    /// See [`freewheel_protocol::Config::relocate_after`].
+    pub relocate_after: Option<Duration>,
 }
 
 impl Fleet {
@@ -60,6 +62,7 @@ impl Fleet {
             transaction: dice.seconds(0.002, 0.1),
             reaction: dice.seconds(0.0001, 0.003),
             checkpoint_interval: dice.seconds(0.05, 5.0),
+            relocate_after: Some(super::RELOCATE_AFTER),
         }
     }
 

@@ -86,7 +86,7 @@ impl World {
             scrub_interval: SCRUB_INTERVAL,
             // Stories have few jobs, and some must reach the archive.
             recent_jobs: [0, 0, 1, Config::RECENT_JOBS][life as usize % 4],
-            relocate_after: RELOCATE_AFTER,
+            relocate_after: self.fleet.relocate_after,
             one_job_at_a_time: false,
             folder: self[node].folder,
             inode: None,
