@@ -14,6 +14,11 @@ fn forecast(flags: &[&str]) -> Value {
     job
 }
 
+#[test] // T1502
+fn the_miniature_is_solved_by_the_method_of_the_full_size() {
+    assert_eq!(forecast(&[])["method"], "grid-tiers");
+}
+
 #[test]
 fn a_job_takes_at_least_as_long_as_its_links_and_its_cores_need() {
     let seconds = |job: &Value| job["simulated_seconds"].as_f64().unwrap();

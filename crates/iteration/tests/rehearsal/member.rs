@@ -80,7 +80,8 @@ impl Member {
         let started = processor_s();
         let step = self.unit.step(&mut self.pending);
         let took_s = processor_s() - started;
-        let is_preparing = step == Step::Preparing && (self.role.unit.tier == 0 || self.sweeps == 0);
+        let is_preparing =
+            matches!(step, Step::Preparing | Step::Uncounted) && (self.role.unit.tier == 0 || self.sweeps == 0);
         *(if is_preparing { &mut self.preparing_s } else { &mut self.sweeping_s }) += took_s;
         self.unread.drain(..).for_each(|update| self.unit.receive(update));
         (self.steps, self.is_unsuited) = (self.steps + 1, step == Step::Unsuited);
