@@ -18,6 +18,8 @@ pub(crate) struct SiteRoutes {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Routes {
     pub setup: SetupId,
+    /// How many there are at the site.
+    pub units: u32,
     /// In order: the first unit, how many follow it, and their host.
     runs: Vec<(UnitId, u32, WorkerId)>,
 }
@@ -32,7 +34,7 @@ impl Routes {
                 _ => runs.push((unit, 0, host)),
             }
         }
-        Self { setup, runs }
+        Self { setup, units: runs.iter().map(|(_, more, _)| more + 1).sum(), runs }
     }
 
     pub fn host_of(&self, unit: UnitId) -> Option<WorkerId> {

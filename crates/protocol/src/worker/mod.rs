@@ -361,12 +361,10 @@ impl Running {
                 None => own_lead,
             })
         };
-        let members = self.site_size();
         let gap = |letter: &Letter| {
-            let gap = letter.relay_gap(members);
-            let is_relayed =
-                || self.routes.tracks.get(&letter.track).is_some_and(|routes| routes.host_of(letter.to).is_none());
-            if !gap.is_zero() && is_relayed() { gap } else { Duration::ZERO }
+            let Some(routes) = self.routes.tracks.get(&letter.track) else { return Duration::ZERO };
+            let gap = letter.relay_gap(routes.units);
+            if !gap.is_zero() && routes.host_of(letter.to).is_none() { gap } else { Duration::ZERO }
         };
         let dispatch =
             |mailbox: &mut Mailbox| mailbox.dispatch(now, &mut self.post, self.lead.is_some(), next_hop, gap);

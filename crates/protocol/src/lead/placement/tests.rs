@@ -231,3 +231,15 @@ fn on_whole_machines_most_blocks_are_with_their_parents() {
     let together = blocks.filter(|role| units[&role.unit].home == units[&role.parent.unwrap()].home).count();
     assert!(together > line.len() * 3 / 4, "{together} of {}", line.len());
 }
+
+#[test] // T1501
+fn a_lost_workers_blocks_pass_over_the_sluggish_workers_that_hold_their_spares() {
+    let mut site = Site::new(1732, 288, 8, 1);
+    let (first_two, lost, sluggish) = (site.holders(), 3, [2, 6]);
+    assert!(!site.units_of(lost).is_empty());
+    site.speeds[lost] = 0.0;
+    let holders = |unit: UnitId| [first_two(unit), vec![worker(sluggish[unit.index as usize % 2])]].concat();
+    site.placement.settle(&candidates(&site.machines, &site.speeds), holders);
+    assert!(site.placement.units.values().all(|place| place.home.is_some_and(|home| home != worker(lost))));
+    assert_eq!(sluggish.map(|number| site.units_of(number)), [[], []]);
+}

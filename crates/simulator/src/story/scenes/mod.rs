@@ -23,6 +23,7 @@ mod slowness;
 mod storage;
 mod store;
 mod succession;
+mod takeovers;
 mod threads;
 mod uploads;
 
