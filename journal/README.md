@@ -148,6 +148,8 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 
 | The checks | |
 | --- | --- |
+| [faults-in-the-forecast.md](faults-in-the-forecast.md) | What a lost or slow machine costs a night, two mends, and pacing the rings that a lead relays |
+| [moving-from-a-lost-site.md](moving-from-a-lost-site.md) | How long to wait for a site, and moving back |
 | [forecast.md](forecast.md) | Three thousand machines on one, and how far to trust the figure |
 | [the-origin-of-a-step.md](the-origin-of-a-step.md) | Why a takeover spoilt Newton's steps, and the cure that hid it |
 | [simulator.md](simulator.md) | The simulator, the model check and the deliberate bugs |
