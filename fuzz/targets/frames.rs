@@ -65,7 +65,7 @@ impl Cluster {
                 makes_third_copies: true,
                 off_site_bytes_per_s: Config::OFF_SITE_BYTES_PER_S,
                 scrub_interval: 100 * TICK,
-                recent_jobs: Config::RECENT_JOBS, one_job_at_a_time: false, relocate_after: std::time::Duration::MAX, folder: Default::default(), nonce: index.into(),
+                recent_jobs: Config::RECENT_JOBS, one_job_at_a_time: false, relocate_after: Some(std::time::Duration::MAX), folder: Default::default(), nonce: index.into(),
                 started_at: Default::default(), remembers_since: None, inode: None,
             };
             Worker::new(config, Vec::new(), Lineage::default())
