@@ -32,7 +32,6 @@ struct Plot {
     site: usize,
     /// When a worker was first given a chore.
     first_move: Rc<Cell<Option<Duration>>>,
-    is_rebuilt: bool,
 }
 
 pub(super) async fn lose_a_site(simulation: &Simulation, client: &Client, mut dice: Dice) -> Result<(), Breach> {
@@ -43,7 +42,7 @@ pub(super) async fn lose_a_site(simulation: &Simulation, client: &Client, mut di
     let fleet = Fleet { blocks: 1, ..simulation.world().fleet.clone() };
     let problem = Rc::new(Problem::draw("common", &fleet.shares(), &fleet, &mut dice));
     let (site, first_move) = (dice.count(0..=fleet.sites.len() - 1), Rc::default());
-    let plot = Plot { simulation: simulation.clone(), problem, site, first_move, is_rebuilt: false };
+    let plot = Plot { simulation: simulation.clone(), problem, site, first_move };
     let (is_unattended, wait) = (fleet.relocate_after.is_none(), fleet.relocate_after.unwrap_or(SHORTEST_WAIT));
     let mut order = |key: &str, earlier| draw_order(key.into(), &plot.problem, earlier, &fleet, &mut dice);
     client.await_cluster().await?;
@@ -55,14 +54,23 @@ pub(super) async fn lose_a_site(simulation: &Simulation, client: &Client, mut di
 
     simulation.sleep(dice.seconds(0.001, 0.5)).await;
     let (is_sick, lost_at) = (dice.chance(0.25), simulation.now());
-    let victims = plot.strike(is_sick, is_unattended && !is_sick && dice.chance(0.5), &mut dice);
+    let leaves_one = is_unattended && !is_sick && dice.chance(0.5);
+    let victims = plot.strike(is_sick, leaves_one, &mut dice);
     let (has_storm, storm_dice, delay) = (!is_sick && dice.chance(0.7), dice.fork(), dice.seconds(0.01, 60.0));
     let storm = async {
         if has_storm {
             simulation.sleep(wait - Duration::from_secs(1)).await;
             // Each new coordinator counts the time afresh.
             simulation.world().note_fault(RELOCATE_AFTER);
-            faults::storm(simulation, storm_dice).1.await?;
+            // The storm may drain the machine that is left, which must then be given two others.
+            let reinforce = async {
+                if leaves_one {
+                    simulation.sleep(PROBATION).await;
+                    (0..2).for_each(|_| simulation.world().add_machine(site, 1, 1.0));
+                }
+                std::future::pending::<Result<(), Breach>>().await
+            };
+            during(reinforce, faults::storm(simulation, storm_dice).1).await?;
             simulation.world().note_fault(RELOCATE_AFTER);
         }
         Ok(())
@@ -72,7 +80,9 @@ pub(super) async fn lose_a_site(simulation: &Simulation, client: &Client, mut di
         plot.solve(client, &tonight).await
     };
     let work = try_join3(plot.see_through(client, &under_way, job), later, storm);
-    let (_, tonight, ()) = during(plot.do_chores(lost_at + wait.mul_f64(0.95), dice.fork()), work).await?;
+    // A storm makes clocks jump by more than a short wait allows for, and may give the site new machines.
+    let after = |since, wait: Duration| if is_unattended && has_storm { lost_at } else { since + wait.mul_f64(0.95) };
+    let (_, tonight, ()) = during(plot.do_chores(after(lost_at, wait), dice.fork()), work).await?;
     if let Some(began) = plot.first_move.get().filter(|_| is_unattended && !has_storm && !is_sick) {
         let is_prompt = began < lost_at + PROMPT_MOVE.max(delay + SHORTEST_WAIT);
         require!(Progress, is_prompt, "work waited {:.0?} for a site", began - lost_at);
@@ -86,7 +96,6 @@ pub(super) async fn lose_a_site(simulation: &Simulation, client: &Client, mut di
     let rebuilt_at = simulation.now();
     client.await_cluster().await?;
     if is_unattended && plot.has_left_the_site() {
-        let plot = Plot { is_rebuilt: true, ..plot.clone() };
         simulation.world().note_fault(PROBATION);
         let has_returned = async {
             while plot.has_left_the_site() {
@@ -94,7 +103,7 @@ pub(super) async fn lose_a_site(simulation: &Simulation, client: &Client, mut di
             }
             Ok(())
         };
-        during(plot.do_chores(rebuilt_at + PROBATION.mul_f64(0.95), dice.fork()), has_returned).await?;
+        during(plot.do_chores(after(rebuilt_at, PROBATION), dice.fork()), has_returned).await?;
         simulation.auditor().count("models that returned unasked");
     }
     while plot.within_time(plot.reshare(client, plot.newest().0, &fleet.shares())).await?.is_none() {}
@@ -243,7 +252,8 @@ impl Plot {
         let (client, is_wanted) =
             (Client::new(&self.simulation, dice.fork()), || self.simulation.world().chores(node).contains(&chore));
         let mut shares = self.simulation.world().fleet.shares();
-        if !self.is_rebuilt {
+        let may_return = self.simulation.world().fleet.relocate_after.is_none() && self.has_left_the_site();
+        if !may_return {
             shares.remove(self.site);
         }
         let work = async {
