@@ -85,7 +85,8 @@ impl Client {
             awaited.extend(sites.iter().filter(|site| !site.reachable).map(|site| site.name.clone()));
             // A lead may report before its members have followed it.
             awaited.extend(workers.into_iter().filter(|worker| !worker.alive).map(|worker| worker.site));
-            let is_coming = |site: &Site| awaited.contains(&site.name) && !site.absent && !can_store(site);
+            let is_given_up = |site: &Site| site.absent || self.has_waited_for_sites && site.trouble.is_some();
+            let is_coming = |site: &Site| awaited.contains(&site.name) && !is_given_up(site) && !can_store(site);
             if !is_small && sites.iter().any(is_coming) && began.elapsed() < LONGEST_WAIT.min(self.patience) {
                 tracing::debug!("waiting for {awaited:?}");
                 sleep(PAUSE).await;

@@ -102,6 +102,8 @@ pub struct Client {
     /// The one that was given to the submission in hand.
     head_start: Option<String>,
     on_a_move: Option<fn(&str)>,
+    /// The coordinator has waited for the sites that cannot store, so a share is kept open for none of them.
+    has_waited_for_sites: bool,
     /// Whose request a worker is serving with it.
     caller: Option<Arc<crate::caller::Caller>>,
 }
@@ -163,7 +165,14 @@ impl Client {
             detours: Default::default(),
             file_lists: Default::default(),
         };
-        Self { shared: Arc::new(shared), patience: DEFAULT_PATIENCE, head_start: None, on_a_move: None, caller: None }
+        Self {
+            shared: Arc::new(shared),
+            patience: DEFAULT_PATIENCE,
+            head_start: None,
+            on_a_move: None,
+            has_waited_for_sites: false,
+            caller: None,
+        }
     }
 
     /// How long to go on trying when nothing gets through.

@@ -48,6 +48,11 @@ impl Client {
         }
     }
 
+    /// The same at the coordinator's word, once it has given up waiting for a site.
+    pub async fn relocate(self, name: &str) -> Result<Model> {
+        Self { has_waited_for_sites: true, ..self }.rebalance(name, &Progress::default()).await
+    }
+
     /// The same blocks at the sites that are well now. Sites keep their order, and a new one goes where fewest blocks move.
     pub(super) async fn reshared(&self, stored: &Layout) -> Result<Layout> {
         let place = |share: &SiteShare| stored.sites.iter().position(|site| *site == share.name);

@@ -16,7 +16,7 @@ use tokio::time::sleep;
 
 use super::{Gateway, intake::Intake, rights::within};
 use crate::{
-    Client, Error, Progress, Result,
+    Client, Error, Result,
     caller::Caller,
     hedge,
     json::{Copied, Job, JobRequest, Pinned},
@@ -59,7 +59,7 @@ pub(super) async fn unless_moving<T>(
 pub(super) async fn relocate(gateway: &Arc<Gateway>, client: &Client, model: ModelId) -> ChoreOutcome {
     let rebalance = async {
         let client = client.clone().with_stores_of(gateway.numbered_model(model).await?.owner.clone());
-        within(gateway.rights_of(&client), Box::pin(client.rebalance(&model.to_string(), &Progress::default()))).await
+        within(gateway.rights_of(&client), Box::pin(client.relocate(&model.to_string()))).await
     };
     outcome(rebalance.await)
 }
