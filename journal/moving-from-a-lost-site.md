@@ -14,7 +14,14 @@ At full size a move is about half a minute. Afterwards an operator had to rebala
 The time of a move is reckoned, since a new coordinator has seen none: 4 µs of a thread for each unknown, over the threads that stay. That is fitted to one figure, the half minute of 2 billion cells on 36 machines of 8 threads.
 Rows that can only be copied add a site's share at 200 Mbit/s. The wait is 5 s at least, so that a restarted worker moves nothing, and five minutes at most, as promised. A silent site still takes 10 s to be found absent.
 
-MEASURED
+**Measured** by `bench/nightly --workers 6 --side 600 --blocks 24 --kill worker`, on four crowded cores, where a calm night took 1.8 s. Every answer was recomputed.
+
+| | Seconds, on seeds 5 and 6 |
+| --- | --- |
+| The wait alone | 18.8, 19.6 |
+| And no second wait, of the ten seconds that a load gives a site to find its second machine | 9.0, 9.7 |
+
+That is five times this calm night, where the mark is four: the least wait is most of it. The night of 4 s was not run again.
 
 ## Moving back
 

@@ -13,3 +13,5 @@ Tests: `crates/node/src/etcd/tests.rs::a_crowd_of_clients_opens_few_connections_
 **Fix.** A worker makes eight calls at a time for its clients, and eight more that need no majority, on connections that stay open. The protocol has its own, and waits for no turn. Watchers back off.
 
 **Cost.** A worker answers at most eight linearizable reads in each round trip of etcd's. The night's own reads wait in line with the others, and users get no fair shares.
+
+**Measured** once afterwards, on two crowded cores: no command failed and the coordinator stayed. The night took 16.5 s, and 1.8 alone, so the mark of 1.5 times is missed.
