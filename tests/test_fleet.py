@@ -1,10 +1,12 @@
 """The steps of bench/fleet, with loopback addresses for machines, on a province whose arrays are computed as they are read."""
 
+import contextlib
 import json
 import os
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -38,7 +40,10 @@ def fleet(tmp_path_factory):
         yield step
     finally:
         for file in folder.rglob("*.pid"):
-            os.kill(int(file.read_text()), signal.SIGKILL)
+            # If it has died, its id may be another's by now.
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                if bytes(folder) in Path("/proc", pid := file.read_text(), "cmdline").read_bytes():
+                    os.kill(int(pid), signal.SIGKILL)
 
 
 @pytest.mark.parametrize("physics", ["linear", "table"])
