@@ -22,7 +22,8 @@ Each tile of 512 columns is then drained in full with a margin of 48. The coarse
 A minimum spanning tree from SciPy stands in for the flood. Tiles are fixed, so a window has the same bits however it is cut. A column costs about 2.5 µs.
 
 What it loses: the very largest rivers are smaller or shorter. The bed's conductance at the 99th percentile is a quarter lower at 1.8 million cells, and about half at a full sheet.
-We did not find out why. Seams do not show: across a tile's edge, neighbours differ by 8.7, 67 and 267 m at the median and the 90th and 99th percentiles, and by 8.8, 62 and 270 m within it.
+The tiles are the cause, not the tree: 5,190 cells exceed 100,000 m²/d in the study, 5,230 if our grid is one tile, and 3,660 in tiles. Probably a river can leave a tile too early.
+Seams do not show: across a tile's edge, neighbours differ by 8.7, 67 and 267 m at the median and the 90th and 99th percentiles, and by 8.8, 62 and 270 m within it.
 
 ## Against the study's model
 
@@ -45,6 +46,7 @@ The solves are single runs of `freewheel solve` on two cores of a crowded machin
 One constant is fitted to the study: the chance of a well in gravel. We first took it to be the same at every size, and had a quarter too few wells in a full sheet.
 
 **India** is a second region, with a recipe of our own: three layers everywhere, alluvium or weathered rock, evapotranspiration, leaking rivers, and a shallow well in about one column of 30.
+At a million cells it takes 18 sweeps and 9 µs a cell, and in May 22 and 14, when a quarter of its wells fall short.
 Neither region has time steps yet. A month is a steady model with that month's stresses.
 
 ## On separate machines
@@ -68,4 +70,5 @@ Only `bench/fleet` does this, by `--period`. The machines must round alike: `wri
 | `write --night 1` | 90 s | 1 GB |
 | `check` | 40 s, since it makes its squares anew and does not trust the store | |
 
-The box then has 5 billion cells, which is past 32 bits. A box of that size with land in two corners only was certified. Its 12 million wells are untried.
+The box then has 5 billion cells, which is past 32 bits. A box of that size with land in two corners only was certified. Its 12 million wells are untried:
+every worker reads the whole table for each night, and searches it for each block.
