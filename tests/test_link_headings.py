@@ -45,3 +45,17 @@ def test_every_command_that_reads_links_takes_the_flag(tmp_path, connected):
 def test_an_array_has_no_heading():
     with pytest.raises(freewheel.BadInput, match="has no heading"):
         ranks(np.array(LINKS), heading=True)
+
+
+@pytest.mark.parametrize(("names", "link"), [("from,to", (1, 2)), ("from,to", (0, 1)), ("page,cites", (1, 2))])
+def test_a_heading_that_is_a_comment_does_not_cost_the_first_link(tmp_path, names, link):
+    np.savetxt(file := tmp_path / "links.csv", [link, *LINKS], "%d", ",", header=names)
+    with pytest.raises(freewheel.BadInput, match="would drop it"):
+        ranks(file, heading=True)
+    assert ranks(file, heading=False) == pytest.approx(ranks(np.array([link, *LINKS])))
+
+
+@pytest.mark.parametrize("names", ["0,1", "page,cites"])
+def test_a_heading_may_stand_under_a_comment(tmp_path, names):
+    np.savetxt(file := tmp_path / "links.csv", LINKS, "%d", ",", header=f"# crawled\n{names}", comments="")
+    assert ranks(file, heading=True) == pytest.approx(ranks(np.array(LINKS)))

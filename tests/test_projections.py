@@ -6,6 +6,7 @@ import pytest
 from rasterio.crs import CRS
 
 from freewheel import BadInput, layered
+from support import freewheel
 from test_heights_and_places import DEGREES, UTM, mound, strip
 from test_inherited_attributes import stating
 from valley import valley, write
@@ -114,3 +115,33 @@ def test_zones_on_another_map_are_refused(tmp_path, door):
         budgets("EPSG:32633")
     with pytest.raises(BadInput, match="one unit of length"):
         budgets("+proj=utm +zone=32 +datum=WGS84 +units=ft")
+
+
+@pytest.mark.parametrize("word", ["es=0.00669438", "e=0.0818191908"])
+def test_an_ellipsoid_may_be_given_by_its_eccentricity(word):
+    model = strip(*DEGREES).assign_attrs(crs=f"+proj=longlat +a=6378137 +{word}")
+    assert mound(model) == pytest.approx(mound(on_figure(6378137.0, 298.257223563)), rel=1e-6)
+
+
+@pytest.mark.parametrize(("grid", "code"), [(UTM, "EPSG:26918"), (DEGREES, "EPSG:4269")])
+@pytest.mark.parametrize("door", ["night", "field", "heads"])
+def test_heights_in_another_unit_are_refused_beside_a_model(tmp_path, grid, code, door):
+    model = strip(*grid).assign_attrs(crs=f"{code}+5703")
+    if door == "heads":
+        model = model.assign_coords(time=[1.0]).assign(initial_head=60.0, specific_storage=1e-3)
+    store, plan = write(model, tmp_path / "m.zarr"), tmp_path / "plan.json"
+    level = 60.0 + 0 * model.layer * model.y * model.x
+    name, values = ("head", level) if door == "heads" else ("fixed_head", model.fixed_head)
+
+    def run(heights, **attributes):
+        beside = values.assign_attrs(attributes).to_dataset(name=name).assign_attrs(crs=f"{code}+{heights}")
+        path = str(write(beside, tmp_path / "beside.zarr"))
+        if door == "heads":
+            return freewheel("simulate", store, "--here", "--from-heads", path)
+        member = {"stresses": path} if door == "night" else {"changes": [{"variable": name, "set": path}]}
+        plan.write_text(json.dumps({"scenarios": [member]}))
+        return freewheel("series", "--here", store, plan)
+
+    assert run(5703).status == run(6360, units="m").status == 0
+    refusal = run(6360)
+    assert refusal.status != 0 and "one unit of length" in refusal.stdout + refusal.stderr

@@ -7,6 +7,7 @@ import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
+import zarr
 from rasterio.crs import CRS
 from zarr import codecs
 
@@ -165,6 +166,9 @@ def test_a_lost_variable_is_missed_by_the_list_that_xarray_writes(tmp_path, vers
     shutil.rmtree(store / "recharge")
     with pytest.raises(BadInput, match="lists the variable recharge, but has lost it"):
         layered.solve(store)
+    with pytest.raises(BadInput, match="lists the variable recharge, but has lost it"):
+        layered.seal(store)
+    zarr.consolidate_metadata(store)
     layered.seal(store)
     assert head(store) == pytest.approx(head(valley().drop_vars("recharge")))
 

@@ -24,7 +24,7 @@ impl Folder {
             return Err(self.unproven("it has no consolidated metadata, so a lost variable would not be missed"));
         };
         if let Some(lost) = listed.difference(&self.variables).next() {
-            return Err(self.unproven(&format!("it lists the variable {lost}, but has lost it")));
+            return Err(lost_variable(lost));
         }
         let unlisted = self.variables.difference(&listed).next();
         unlisted.map_or(Ok(()), |name| Err(self.unproven(&format!("its list of variables leaves out {name}"))))
@@ -65,8 +65,16 @@ impl Store {
     }
 }
 
+/// No seal is offered, since the loss is certain.
+pub(crate) fn lost_variable(name: &str) -> Error {
+    invalid!(
+        "it lists the variable {name}, but has lost it; copy the store again or, if that was meant, update the list with \
+         `zarr.consolidate_metadata`"
+    )
+}
+
 /// The arrays at the top of a store, by its consolidated metadata, if it has any.
-fn consolidated(location: &Location) -> Result<Option<BTreeSet<String>>> {
+pub(crate) fn consolidated(location: &Location) -> Result<Option<BTreeSet<String>>> {
     let list = |text: &[u8], path| match serde_json::from_slice::<Value>(&as_json(text)).ok()?.pointer_mut(path)?.take()
     {
         Value::Object(list) => Some(list),

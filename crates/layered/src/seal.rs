@@ -3,7 +3,7 @@
 //! Zarr lets a writer leave out any chunk that holds only the fill value, so a reader cannot tell a chunk that was lost
 //! from one that was never written. A seal says which exist, and what they hold. Each variable has its own, in its own
 //! folder, where other readers of Zarr do not look. Each also names all the variables, so that the loss of a whole
-//! variable, or of one seal, is noticed too.
+//! variable, or of one seal, is noticed too, and records the store's own attributes that give its numbers their meaning.
 //!
 //! So a store with only some of its seals is refused. To seal one in a single step, every variable first gets a provisional
 //! seal. These count for nothing until the first of them is replaced by a final one.
@@ -12,14 +12,18 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use freewheel_model::{Hash, Result};
 use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
 
 use crate::{
-    description::is_description,
+    completeness::{consolidated, lost_variable},
+    description::{as_json, is_description},
     folder::{Folder, variables_at},
     invalid,
     location::Location,
     partial::{self, EARLIER_LIST},
+    projection,
     store::Store,
+    units::OF_MODFLOW,
 };
 
 pub(crate) const SEAL_FILE: &str = "freewheel-seal.json";
@@ -29,6 +33,9 @@ pub(crate) struct Seal {
     variables: BTreeSet<String>,
     /// By their paths within the variable's folder.
     files: BTreeMap<String, Hash>,
+    /// The store's [`meaningful`] attributes. Seals from before format 12 have no such record, nor have those of results.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    attributes: Option<BTreeMap<String, Hash>>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_provisional: bool,
     /// Of the whole variable.
@@ -68,16 +75,20 @@ pub fn seal(store: &str) -> Result<Sealed> {
              whole copy, and copy that again. To declare this one anew, run `freewheel seal --partial` on it"
         ));
     }
-    let mut seals = Vec::new();
+    // A store that has seals, if only damaged ones, must never pass for one without.
+    let is_unsealed = Seal::of_all(&location, &variables).is_ok_and(|seals| seals.is_empty());
+    if is_unsealed && let Some(lost) = consolidated(&location)?.unwrap_or_default().difference(&variables).next() {
+        return Err(invalid!("cannot seal {store}: {}", lost_variable(lost)));
+    }
+    let (mut seals, attributes) = (Vec::new(), meaningful(&attributes_at(&location)?));
     for variable in &variables {
         let (mut files, listed) = (BTreeMap::new(), files_of(&location, variable)?);
         for file in &listed {
             files.extend(hash_of_listed(&location, variable, file, &listed)?.map(|hash| (file.clone(), hash)));
         }
-        seals.push((format!("{variable}/{SEAL_FILE}"), Seal::new(&variables, files)));
+        let seal = Seal { attributes: Some(attributes.clone()), ..Seal::new(&variables, files) };
+        seals.push((format!("{variable}/{SEAL_FILE}"), seal));
     }
-    // A store that has seals, if only damaged ones, must never pass for one without.
-    let is_unsealed = Seal::of_all(&location, &variables).is_ok_and(|seals| seals.is_empty());
     for is_provisional in is_unsealed.then_some(true).into_iter().chain([false]) {
         for (file, seal) in &mut seals {
             seal.is_provisional = is_provisional;
@@ -87,6 +98,22 @@ pub fn seal(store: &str) -> Result<Sealed> {
     // Any store can be sealed, also one that is refused when it is read.
     let filled = Store::open(store, None).and_then(|store| filled(&store)).unwrap_or_default();
     Ok(Sealed { filled, ..Sealed::of(&Folder::open(store, None)?)? })
+}
+
+/// A store's own attributes. It has none if they are damaged.
+fn attributes_at(location: &Location) -> Result<Map<String, Value>> {
+    let (text, path) = match location.read("zarr.json")? {
+        Some(text) => (text, "/attributes"),
+        None => (location.read(".zattrs")?.unwrap_or_default(), ""),
+    };
+    let description: Value = serde_json::from_slice(&as_json(&text)).unwrap_or_default();
+    Ok(description.pointer(path).and_then(Value::as_object).cloned().unwrap_or_default())
+}
+
+/// The hashes of those that may state a projection or a unit. Others, such as a title, are free to change.
+fn meaningful(attributes: &Map<String, Value>) -> BTreeMap<String, Hash> {
+    let counts = |(key, _): &(&String, &Value)| projection::may_be_under(key) || OF_MODFLOW.contains(&key.as_str());
+    attributes.iter().filter(counts).map(|(key, value)| (key.clone(), Hash::of(value.to_string().as_bytes()))).collect()
 }
 
 fn filled(store: &Store) -> Result<Vec<Filled>> {
@@ -106,6 +133,7 @@ fn filled(store: &Store) -> Result<Vec<Filled>> {
 /// Checks every file of a store against its seals. A load checks only those that it reads.
 pub fn check_seal(store: &str) -> Result<Sealed> {
     let folder = Folder::open(store, None)?;
+    Seal::check_attributes(&folder.seals, &attributes_at(&folder.location)?)?;
     for (variable, seal) in &folder.seals {
         for file in &files_of(&folder.location, variable)? | &seal.files() {
             seal.check(variable, &file, folder.location.hash(&format!("{variable}/{file}"))?)?;
@@ -132,7 +160,7 @@ impl Seal {
     }
 
     fn new(variables: &BTreeSet<String>, files: BTreeMap<String, Hash>) -> Self {
-        Self { variables: variables.clone(), files, is_provisional: false, hash: Hash::default() }
+        Self { variables: variables.clone(), files, attributes: None, is_provisional: false, hash: Hash::default() }
     }
 
     fn bytes(&self) -> Vec<u8> {
@@ -164,6 +192,17 @@ impl Seal {
                 variables.iter().find(|it| !seal.variables.contains(*it) || !seals.contains_key(*it))
             {
                 return Err(invalid!("the store is sealed, but its variable {new} is not; {ADVICE}"));
+            }
+        }
+        Ok(())
+    }
+
+    /// `attributes` are the store's own.
+    pub fn check_attributes(seals: &BTreeMap<String, Self>, attributes: &Map<String, Value>) -> Result<()> {
+        let found = meaningful(attributes);
+        for sealed in seals.values().filter_map(|seal| seal.attributes.as_ref()) {
+            if let Some(key) = sealed.keys().chain(found.keys()).find(|&key| sealed.get(key) != found.get(key)) {
+                return Err(invalid!("the store's attribute {key} is not as it was sealed; {ADVICE}"));
             }
         }
         Ok(())

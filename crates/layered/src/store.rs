@@ -26,6 +26,7 @@ use crate::{
     filters,
     folder::Folder,
     formula, invalid, memory, names, numpy_times, projection,
+    seal::Seal,
     unpacking::register_codecs,
     variables::{LABELS, axes_of, is_known},
 };
@@ -111,6 +112,7 @@ impl Store {
         }
         register_codecs();
         let group = Group::open(folder.clone(), "/").map_err(|why| unreadable(&why))?;
+        Seal::check_attributes(&folder.seals, group.attributes()).map_err(|why| unreadable(&why))?;
         let (mut variables, mut labels) = (BTreeMap::new(), BTreeSet::from_iter(listed_labels(group.attributes())));
         let mut unopened = Vec::new();
         let open = |name: &str| {

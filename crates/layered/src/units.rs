@@ -223,7 +223,7 @@ fn length_of_map(store: &Store) -> Option<StatedUnit> {
     Some(StatedUnit { size, statement: format!("by the map projection y and x are in units of {size} m") })
 }
 
-/// An elevation that states its own unit overrules a projection, as an axis does. A night has the heights of its model.
+/// An elevation that states its own unit overrules a projection, as an axis does. This is for a model's own store.
 fn are_heights_left_to_the_map(store: &Store) -> bool {
     let is_stated = all_read(store).any(|it| is_an_elevation(it) && length_of(it).is_some());
     store.get("top").is_some() && !is_stated && !store.ignores_heights
@@ -233,6 +233,15 @@ fn length_of_heights(store: &Store) -> Option<StatedUnit> {
     let size =
         Projection::all(store).find_map(|map| map.system.heights).filter(|_| are_heights_left_to_the_map(store))?;
     Some(StatedUnit { size, statement: format!("by the map projection top and bottom are in units of {size} m") })
+}
+
+/// The same for a night, a field or heads. A projection's heights say nothing of one that has no elevation.
+fn length_of_heights_beside(store: &Store) -> Option<StatedUnit> {
+    let elevations = || store.variables().filter(|it| is_an_elevation(it) && (is_known(&it.name) || it.name == "head"));
+    let is_stated = |it: &Variable| length_of(it).is_some() || it.array.attributes().contains_key(OF_RESULTS);
+    let name = &elevations().next().filter(|_| !elevations().any(is_stated))?.name;
+    let size = Projection::all(store).find_map(|map| map.system.heights)?;
+    Some(StatedUnit { size, statement: format!("by the map projection {name} is in units of {size} m") })
 }
 
 fn is_an_elevation(variable: &Variable) -> bool {
@@ -281,7 +290,8 @@ impl Store {
     pub fn open_beside(path: &str, model: &StatedUnits) -> Result<Self> {
         let store = Self::open(path, None)?;
         map_origin::check_map_origins(&store.folder.location.name, &map_origin::all(&store), &model.map_origins)?;
-        agreed(model.length.as_ref(), length_of_map(&store).into_iter(), "length").map(|_| store)
+        let lengths = length_of_map(&store).into_iter().chain(length_of_heights_beside(&store));
+        agreed(model.length.as_ref(), lengths, "length").map(|_| store)
     }
 
     /// What a model's own store states. One that an earlier version loaded may state two units, and then has none.

@@ -156,6 +156,11 @@ impl Projection {
     }
 }
 
+/// Whether an attribute of this name may hold a projection.
+pub(crate) fn may_be_under(key: &str) -> bool {
+    KEYS.into_iter().chain(LOOSE_KEYS.split(' ')).any(|it| it.eq_ignore_ascii_case(key))
+}
+
 /// [`System::figure`], from the inverse of the flattening or else from the flattening.
 fn figure(axis: f64, inverse: Option<f64>, flattening: Option<f64>) -> [f64; 2] {
     [axis, inverse.or(flattening.filter(|&it| it != 0.0).map(f64::recip)).unwrap_or(0.0)]

@@ -66,7 +66,9 @@ pub(super) fn system(text: &str) -> Option<System> {
     let name = words().find(|word| word.starts_with("ellps=") || word.starts_with("datum="));
     let figure = match (number("r").or(number("a")), name) {
         (Some(axis), _) => {
-            Some(super::figure(axis, number("rf"), number("f").or(number("b").map(|it| 1.0 - it / axis))))
+            let eccentricity_squared = number("es").or(number("e").map(|it| it * it));
+            let flattening = number("f").or(eccentricity_squared.map(|it| 1.0 - (1.0 - it).sqrt()));
+            Some(super::figure(axis, number("rf"), flattening.or(number("b").map(|it| 1.0 - it / axis))))
         }
         (_, Some("ellps=sphere")) => Some([SPHERE, 0.0]),
         (_, name) => name.and_then(codes::figure_named),

@@ -72,8 +72,17 @@ fn parse(text: &[u8], has_heading: Option<bool>, threads: usize) -> Result<Numbe
 fn end_of_heading(text: &[u8], has_heading: Option<bool>) -> Result<usize> {
     let Some((start, line)) = filled_lines(text).next() else { return Ok(0) };
     let is_first = text[..start].iter().all(is_separator);
+    let may_be_of_pandas = matches!(two_words(line), Some([b"0", b"1"] | [b"1", b"0"]));
+    // NumPy writes a heading as a comment, and the line under it is a link.
+    let is_commented_heading = |line: &[u8]| line.trim_ascii_start().strip_prefix(b"#").is_some_and(is_heading);
+    let is_named_above = || text[..start].split(|&byte| byte == b'\n').any(is_commented_heading);
     ensure!(
-        has_heading.is_some() || !(is_first && matches!(two_words(line), Some([b"0", b"1"] | [b"1", b"0"]))),
+        has_heading != Some(true) || is_first || pair(line).is_none() || may_be_of_pandas && !is_named_above(),
+        "the first line under the comments looks like a link, and --heading yes would drop it; if the heading is a comment, \
+         say --heading no, and if not, put `from,to` in that line's place"
+    );
+    ensure!(
+        has_heading.is_some() || !(is_first && may_be_of_pandas),
         "the first line may be a link between pages 0 and 1, or the heading that pandas gives columns with no names; say which \
          with --heading no or --heading yes (in Python, PageRank's heading=False or True), or head the list with `from,to`"
     );
