@@ -540,6 +540,7 @@ def test_requests_that_ask_for_too_much_are_refused_and_kill_nobody(small_worker
     )
 
     deep = claim(constant_model(tmp_path / "deep.zarr", 256), "layer", [1 << 20], [1 << 20])
+    layered.seal(deep)
     assert cluster.ask("POST", "/v1/stores", {"path": str(deep)})["grid"]["layers"] == 1 << 20
 
     wide, cells = (
