@@ -13,3 +13,4 @@ Tests: `tests/test_sealed_meaning.py::test_a_sealed_store_that_has_lost_its_own_
 **Fix.** Each seal also records the hashes of the store's own attributes that may state a projection or a unit. Every opening and `seal --check` compare them. To cover all attributes was rejected, since a new title would need a new seal.
 
 **Cost.** No further read at a load. Older seals, and those of written results, have no such record, and are not protected until the store is sealed again.
+Each site's copy is checked against its own seals only. Two that were sealed with different projections among the store's own attributes are not told apart.

@@ -6,6 +6,7 @@ head, and `simulate` leaves them on a cluster, for a model that is too large for
 
 import functools
 import os
+import tempfile
 import uuid
 import warnings
 from collections.abc import Callable, Iterable, Sequence
@@ -129,12 +130,27 @@ def save(dataset: xr.Dataset, store: str | os.PathLike[str], **options: Any) -> 
     """Writes a model, a night or a field as Zarr, and seals it. `options` are those of `Dataset.to_zarr`.
 
     With `append_dim`, `region` or a `mode` that keeps what is there, the store must match its seal before it is changed,
-    since the new seal vouches for all of it.
+    since the new seal vouches for all of it. With `mode="w"`, the dataset may have been opened from the store that it replaces.
     """
     is_changed = options.get("append_dim") or options.get("region") or options.get("mode") in ("a", "a-", "r+")
     is_absent = "://" not in os.fspath(store) and not os.path.exists(store)
     if is_changed and not is_absent:
         seal(store, check=True)
+    # xarray would empty the store first, and then read whatever it has not yet loaded from there as missing.
+    if options.get("mode") == "w" and os.path.isdir(store) and not options.get("group"):
+        place = Path(store).resolve()
+        with tempfile.TemporaryDirectory(prefix=f".{place.name}.", dir=place.parent) as beside:
+            save(dataset, new := Path(beside, "new"), **options)
+            new.chmod(place.stat().st_mode)
+            old = place.rename(Path(beside, "old"))
+            try:
+                new.rename(place)
+            except BaseException:
+                old.rename(place)
+                raise
+        return
+    if options.get("mode") == "w" and not is_absent:
+        dataset = dataset.compute()
     with warnings.catch_warnings():
         warnings.filterwarnings("ignore", "Consolidated metadata is currently not part")
         dataset.to_zarr(os.fspath(store), compute=True, **options)

@@ -36,6 +36,9 @@ pub(crate) struct Seal {
     /// The store's [`meaningful`] attributes. Seals from before format 12 have no such record, nor have those of results.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     attributes: Option<BTreeMap<String, Hash>>,
+    /// The hash of all the variables as they were then, which ties their seals together. The same seals lack it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    store: Option<Hash>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_provisional: bool,
     /// Of the whole variable.
@@ -89,9 +92,10 @@ pub fn seal(store: &str) -> Result<Sealed> {
         let seal = Seal { attributes: Some(attributes.clone()), ..Seal::new(&variables, files) };
         seals.push((format!("{variable}/{SEAL_FILE}"), seal));
     }
+    let whole = Hash::of_list(&Vec::from_iter(seals.iter().map(|(_, seal)| hash_of_variable(&seal.files))));
     for is_provisional in is_unsealed.then_some(true).into_iter().chain([false]) {
         for (file, seal) in &mut seals {
-            seal.is_provisional = is_provisional;
+            (seal.is_provisional, seal.store) = (is_provisional, Some(whole));
             location.write(file, seal.bytes())?;
         }
     }
@@ -160,7 +164,14 @@ impl Seal {
     }
 
     fn new(variables: &BTreeSet<String>, files: BTreeMap<String, Hash>) -> Self {
-        Self { variables: variables.clone(), files, attributes: None, is_provisional: false, hash: Hash::default() }
+        Self {
+            variables: variables.clone(),
+            files,
+            attributes: None,
+            store: None,
+            is_provisional: false,
+            hash: Hash::default(),
+        }
     }
 
     fn bytes(&self) -> Vec<u8> {
@@ -183,7 +194,7 @@ impl Seal {
         Ok(if seals.values().all(|seal| seal.is_provisional) { BTreeMap::new() } else { seals })
     }
 
-    /// A store must have a seal for every variable, or none at all.
+    /// A store must have a seal for every variable, or none at all, and all must be of one version of it.
     pub fn check_variables(seals: &BTreeMap<String, Self>, variables: &BTreeSet<String>) -> Result<()> {
         for seal in seals.values() {
             if let Some(lost) = seal.variables.difference(variables).next() {
@@ -194,7 +205,13 @@ impl Seal {
                 return Err(invalid!("the store is sealed, but its variable {new} is not; {ADVICE}"));
             }
         }
-        Ok(())
+        let versions = BTreeMap::from_iter(seals.iter().filter_map(|(name, seal)| Some((seal.store?, name))));
+        match Vec::from_iter(versions.into_values())[..] {
+            [one, other, ..] => {
+                Err(invalid!("{one} and {other} were sealed in different versions of the store; {ADVICE}"))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// `attributes` are the store's own.
