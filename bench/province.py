@@ -7,6 +7,7 @@ or `table` (those, and a water table in the top layer). Another `outline` or `ge
 As in the basin, every property is a function of position and seed, and a night changes only recharge and pumping.
 
     province.py write STORE.zarr --side 2340 [--seed 1] [--physics linear] [--night 0] [--months 0]
+    freewheel seal STORE.zarr
     province.py check X.npy      --side 2340 [...] [--rtol 1e-8]
 
 The check shares no code with the solver and forms no matrix. Its measure is the cells' imbalance over their *outer flows*:

@@ -223,3 +223,24 @@ Nobody else has read these.
 | `test_odd_drains`, a former id | Expected to fail, since J8's fix was undone (N730) |
 | `test_passing_over_disks`, a site's only machine | Its disk now hears of the cluster's growth before it hangs, as in the tests beside it. Once it hung with only its first version, and a deletion waited for it. By reading, that is the open rest of J88 |
 | `test_spares`, a lost manifest | Both cases must pass, and the other version must go. The unread one waits 90 s like the other, where it waited 10 s to fail |
+
+## The first changes of format 12
+
+An independent check read every change to an existing test from `3ea999a3` to `3fb93f25`. No fault test's limits, timing, workload or seeds changed.
+
+| Test | Verdict | Why |
+| --- | --- | --- |
+| All that write a store, the audit's too, and `rainless-slope.zip` | As strict | They write every chunk, or seal. The archive's old files have the same bytes |
+| All that start workers by hand | As strict | They run `init`. Nothing else changed |
+| Four tests of founding in `test_complete_restores` | Stricter | `test_founding` has their cases, and two were expected to fail. A worker now waits where it ended, and `init` refuses |
+| `test_islands`, `test_sealing`, `test_stated`, `test_stated_elsewhere`, `test_saved_stores` | Stricter | A refusal is demanded where a warning or nothing was, and the heads after a seal |
+| `test_identity_across_sites` | Stricter | A change to a partial copy must fail or be refused, and J64's case must pass |
+| `test_confinement` | As strict | Its stores are made readable, so that the guard is still what refuses them |
+| `test_fixed_points`, `test_text_files`, `test_places_and_gaps`, `test_ensembles` | As strict | They follow `--heading`, and two expected failures must pass |
+| `test_page`, `test_python_tutorials`, `test_shares_of_sites`, `client.rs`, the simulator's literals | As strict | Moves and names. More pages are run |
+| `test_regional_models`, N126 | Strict again | Its mark lost `strict`, which is now the default. One block took 54 or 55 sweeps in five runs, against a mark of 50 |
+| `test_delicate_levels`, hollows that spill | As strict, of **another rule** | The higher hollow now wins, as the changelog says, so the expected levels moved by up to 15 m. The tolerance is the same, and three blocks must pass |
+| `test_budgets_of_parts`, `test_lingering_faults` | Stricter | Expected failures must pass |
+| `hard_ground.rs` at two sites; `test_containment`, a million layers | Mended | They failed for want of a seal, and got one |
+
+The checker also changed `test_stated`, which nobody else has read: `seal` must now refuse a lost variable that is still listed ([N861](bugs/N861-seal-blesses-a-lost-variable.md)).
