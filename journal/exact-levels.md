@@ -34,3 +34,28 @@ The rule is now three obstacle problems, each with one solution. That changes on
 - **Calling a cell fed if a flow answers to its neighbour's head.** That climbs every stale film, and gave the bowl 3,278 bodies.
 - **Applying the moves to every guess.** Each of Newton's steps is a run that repeats the survey, so each lost its progress.
 - **Three decades of the pull at a time, and plain halving in the line search**, as in the prototype. On 207 bodies that took 8.4 million flows. Searching by sixteenths took 4.9, and with one decade at a time 1.2. Cutting no step short did not end in 4 s.
+
+## The mark
+
+`bench/cascades`, with 10 s for each job, on four cores of a machine whose load was 100 to 210. Each model is solved once in one block and once in two to four, from different guesses.
+
+| Models | In one block | In several |
+| --- | --- | --- |
+| 750 cascades, of seeds 10,000 to 10,999 | 0 wrong, 5 refused | 0 wrong, 6 refused |
+| 250 patches of rough ground, of the same | 0 wrong, 6 refused | 0 wrong, 15 refused |
+| 251 more cascades, from seed 11,000, with the later local solves | 0 wrong, 1 refused | 0 wrong, 1 refused |
+
+One model had no reference. The largest error was 0.19 mm. So the cascades meet the mark of 1% refused, and **the rough ground does not**, which makes the script's status 1.
+Most refusals ran out of time. In those that were traced, Newton's steps wander on the tiny grid, before any survey or from one of heads that were far from a solution. In two (seeds 10,149 and 11,325) the exact solve failed, which was not traced.
+
+## What it costs
+
+| Model | Before | After |
+| --- | --- | --- |
+| Western Europe at 0.29 million cells, and its drought | No survey; 39 and 34 sweeps | No survey; 36 and 35 |
+| A bowl of 100 × 100 cells in four blocks, whose wells balance at the initial head | 2.7 and 3.7 s | 6.5 and 4.0 s |
+| The same at its brink, three variants | 11 to 14 s | 4 to 6 s |
+| A pocket under a ledge, or two islands, in nine small blocks | 0.4 to 0.6 s | 0.9 to 2.0 s |
+
+Those are single runs on the same machine, and the five bowls ran at once in the second column. Small models pay for the confirming run, and for six floods where there were three.
+Not tried: keeping a survey's outcome for the next of Newton's steps, which repeats it.

@@ -1,6 +1,6 @@
 # N748 Hollows that spill into each other are slow in several blocks
 
-Status: open
+Status: fixed
 
 Found by: the runs for [N729](N729-timing-sets-a-spilling-level.md).
 
@@ -10,4 +10,6 @@ Tests: `tests/test_delicate_levels.py::test_of_two_hollows_that_spill_into_each_
 
 **Cause.** When the first hollow is lowered under the ridge, the later has no anchor yet. It drains ever more slowly, and a calming repeats the last survey, which saw one body.
 
-**Tried.** N729's fix keeps the later anchor during the bisection, which does not help before it. The test's cases in three blocks are marked, and not strictly, since most runs pass.
+**Tried.** N729's fix keeps the later anchor during the bisection, which does not help before it.
+
+**Fix.** [An exact solve of the loose water](../exact-levels.md) places both hollows at once, and anchors each. There is no bisection. About 1% of random cascades are still refused, as that page says.
