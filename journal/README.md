@@ -13,6 +13,9 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [full-size.md](full-size.md) | Two billion unknowns: each bottleneck in the order found |
 | [tally-in-lanes.md](tally-in-lanes.md) | Tallying a tile many rows at a time, to the same bits |
 | [around-the-sweeps.md](around-the-sweeps.md) | What set-up, the end, a warm start and a load wait for at full size |
+| [where-the-time-goes.md](where-the-time-goes.md) | Each phase of a night at full size: its tail, and what the machines did meanwhile |
+| [local-relaxation.md](local-relaxation.md) | Solving round the few columns that hold a block's residual |
+| [first-snapshots.md](first-snapshots.md) | Why the first snapshot missed in tight ground, and the estimate that sees it |
 | [ten-seconds.md](ten-seconds.md) | The runs at 2 billion cells since `c3f1440b`, and the bottleneck that each found |
 | [slowest-machines.md](slowest-machines.md) | A large job goes at the pace of its slowest sound machine, so blocks move by measured pace |
 | [province-at-full-size.md](province-at-full-size.md) | The same with a coast and a water table |

@@ -1,0 +1,92 @@
+# Where a night's time goes, at full size
+
+Each question was written before its run.
+
+## 1. What do the machines do in each phase?
+
+A night takes 15 s where the hardware allows about 2.4, and earlier timelines say only when each task ended.
+**Question:** in each phase, do the machines compute, send, write or wait, and how long is the tail? The lab cannot say: it has no tunnels, no uneven hosts and no four tiers. This takes the 54 machines, once.
+
+The build was `3ea999a3`, and the model the province with its water table: side 21,400, seed 611201, 2,176,850,204 active cells in 4,320 blocks.
+It ran on 54 virtual machines of 8 cores, every fourth five times slower, behind Riverbend's links. `bench/fleet start --meter` recorded each machine's counters, and `bench/timeline --phases` made the tables.
+
+| In this order, 3 s apart | Seconds, for the client | Sweeps | The limit |
+| --- | --- | --- | --- |
+| The load | 28.5 | | |
+| Cold | 17.8 | 38 | 2.4 |
+| Three nights, each from the last | 21.7, 15.7, 13.1 | 36, 28, 26 | 2.4 |
+
+The second of those nights was recomputed, as 1.9924e-9 for the certified 1.9929e-9.
+
+**The limit** is for 41 quick machines, whose 328 cores each read 12 GB/s. A sweep moves 145 bytes a cell, so 17 sweeps take 1.4 s, or 1.1 with the coarser levels in the cache.
+Making the forcing and four crossings of the slow links take 0.6 s. A tally, two crossings and syncing the result take 0.7.
+That last figure assumes the customer's network. Here each machine sends its 260 MB of the result through a tunnel at about 140 MB/s, which alone takes 1.9 s.
+
+Times are since the run was ordered. The shares are of the cores of the machines that had blocks, from the 90% of the phase before to the 90% of this one.
+*Making* is the night's forcing. *Other processes* are mostly the tunnels, with what the machines' hosts took away. Rates are for each machine.
+The last column compares the last machine with the median one: how many blocks it froze, and how long each task of that phase took it.
+
+**The cold night**
+
+| Phase | Half, s | 90% | Last | Computing | Making | Messages | Disk | Other processes | Idle | Sent, MB/s | Written | The last machine |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Begun | 0.18 | 0.28 | 0.95 | 75% | 0% | 1% | 0% | 11% | 12% | 8 | 2 | blocks ×0.0, tasks ×6.1 |
+| Set up, and swept once | 3.81 | 5.80 | 6.35 | 82% | 0% | 2% | 0% | 11% | 5% | 14 | 6 | blocks ×0.6, tasks ×1.4 |
+| Iterated until the last call | 12.85 | 12.85 | 12.85 | 72% | 0% | 3% | 0% | 14% | 11% | 14 | 0 | blocks ×1.1, tasks ×1.0 |
+| Frozen | 14.66 | 15.25 | 15.72 | 59% | 0% | 7% | 4% | 18% | 12% | 120 | 229 | blocks ×1.0, tasks ×1.6 |
+| Tallied | 15.68 | 16.25 | 17.00 | 50% | 0% | 3% | 0% | 11% | 35% | 22 | 22 | blocks ×1.0, tasks ×1.6 |
+| Stored twice | 15.68 | 17.05 | 17.20 | 33% | 0% | 2% | 0% | 11% | 53% | 10 | 3 | blocks ×1.0 |
+| Ended |  |  | 17.20 |  |  |  |  |  |  |  |  |  |
+
+**The second warm night**, which is the median
+
+| Phase | Half, s | 90% | Last | Computing | Making | Messages | Disk | Other processes | Idle | Sent, MB/s | Written | The last machine |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Begun | 0.73 | 1.27 | 2.19 | 21% | 11% | 7% | 8% | 23% | 29% | 150 | 177 | blocks ×0.8, tasks ×1.6 |
+| Set up, and swept once | 3.95 | 4.15 | 5.04 | 22% | 0% | 3% | 0% | 14% | 61% | 44 | 27 | blocks ×0.2, tasks ×2.8 |
+| Iterated until the last call | 10.81 | 10.81 | 10.81 | 69% | 0% | 4% | 0% | 16% | 11% | 34 | 14 | blocks ×0.5, tasks ×1.3 |
+| Frozen | 11.65 | 12.16 | 12.37 | 48% | 0% | 7% | 6% | 22% | 18% | 134 | 313 | blocks ×1.2, tasks ×2.5 |
+| Tallied | 12.71 | 13.32 | 13.44 | 49% | 0% | 7% | 0% | 22% | 22% | 121 | 121 | blocks ×1.2, tasks ×0.8 |
+| Stored twice | 14.37 | 14.69 | 14.89 | 31% | 0% | 4% | 0% | 18% | 47% | 29 | 26 | blocks ×0.5 |
+| Ended |  |  | 14.90 |  |  |  |  |  |  |  |  |  |
+
+**The third**, which is the best
+
+| Phase | Half, s | 90% | Last | Computing | Making | Messages | Disk | Other processes | Idle | Sent, MB/s | Written | The last machine |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Begun | 0.61 | 0.89 | 1.20 | 24% | 13% | 5% | 7% | 16% | 34% | 57 | 6 | blocks ×1.2, tasks ×1.5 |
+| Set up, and swept once | 2.57 | 2.67 | 3.69 | 28% | 0% | 2% | 0% | 12% | 58% | 17 | 3 | blocks ×0.6, tasks ×2.5 |
+| Iterated until the last call | 8.62 | 8.63 | 8.63 | 64% | 0% | 3% | 0% | 15% | 18% | 19 | 4 | blocks ×1.2, tasks ×0.9 |
+| Frozen | 9.31 | 9.68 | 9.83 | 41% | 0% | 7% | 5% | 19% | 27% | 140 | 355 | blocks ×1.2, tasks ×0.7 |
+| Tallied | 10.39 | 10.59 | 10.97 | 52% | 0% | 7% | 0% | 18% | 23% | 134 | 128 | blocks ×1.1, tasks ×1.4 |
+| Stored twice | 11.44 | 12.24 | 12.37 | 27% | 0% | 4% | 0% | 14% | 55% | 34 | 28 | blocks ×0.3 |
+| Ended |  |  | 12.41 |  |  |  |  |  |  |  |  |  |
+
+### What that shows
+
+| Phase | Machines were | Because |
+| --- | --- | --- |
+| Until the first sweep of a warm night: 2.6 to 6.3 s | **Waiting**, for 58 to 67% of their cores | Every block waits for 17 lines of its neighbours' heads. Those on the sites' borders are about 20 MB on each slow link, which the last night's spares are using too |
+| Set-up of a cold night: 3.8 s | Busy | It touches its memory for the first time |
+| Iterating: 6 to 9.5 s | Busy, and then held by **the tail** | A sweep takes 35 ns a cell, and the median block gains 1.6 digits a second. It is done one to four seconds before the job |
+| From the call to the end: 3.8 to 5.1 s | Sending, and then held by **the tail** | In the best night half of the copies were stored within 1 s of the call, nine tenths within 2, and the last at 3.8 |
+
+- **The last machines of the iteration are slower ones**, whose hosts give them half or less, and they are others each night. In the best night one such machine held over three quarters of the squared residual for the last two seconds.
+- **Relief is slow.** Each warm night moved 74 to 204 blocks off two or three machines. A moved block waits for its rows and is set up anew, so the last of a machine's blocks stood still for 0.8 to 3.7 s. In the worst night the median block gained five digits meanwhile.
+- **A relieved machine stays a mirror.** In the best night one had 32 blocks of its own and took in 290 others' copies, where the median machine took in 110. It ended 0.7 s after the rest of its site. At another site the last few copies of nearly every machine came 1.5 s after its nine tenths, and we did not find why.
+- A tally took 140 ns a cell by the clock, beside the threads that pack, hash and send. Two fifths of its samples were in finding the aquifer's separate parts.
+
+### What was changed for it
+
+| Change | By itself |
+| --- | --- |
+| **A warm block resumes.** If its guess is the snapshot that it last froze, and it has not run away since, it keeps the overlap that it has. It sends its guess only to a neighbour that has sent one, and so is waiting | With the lab's links cut in proportion to the side, all workers swept after 0.5 to 0.6 s, for 1.5 to 1.8. At the lab's usual rate it gains under 0.1 s |
+| **The tally's search for separate parts** starts from whole columns, and visits one face between two of them | 36 ns a cell, for 52 |
+| **The trimmer** reads a tile's bottoms where they lie | Its set-up takes 9 ns a cell, for 67, and 8 bytes a cell less |
+| [Local relaxation](local-relaxation.md) | A fifth fewer sweeps, each a seventh dearer |
+| [An estimate of the equilibrated residual](first-snapshots.md) | Fewer first snapshots miss |
+
+The first three rows were measured on prototypes, in the lab at 6 and 25 million cells.
+
+**Better packing of a result was tried, and dropped.** Predicting each head from those before it, by the best of four formulas and eight lags for each group, saves 4 or 5 bits of about 38.
+The rest are what the tolerance needs. So the end's traffic can shrink only by sending the high bits before the call.
