@@ -35,6 +35,16 @@ vectorised! {
         }
     }
 
+    /// Solves ladders from pivots that were kept. Their number must be a multiple of four.
+    pub(crate) fn substitute<const N: usize>(below: &[Column<N>], inverse_pivots: &[Column<N>], inflows: &[Column<N>], heads: &mut [Column<N>]) {
+        // Wide columns fill the processor one at a time, and four at once would take minutes to compile.
+        if const { N <= 8 } {
+            substitute_by::<N, 4>(below, inverse_pivots, inflows, heads);
+        } else {
+            substitute_by::<N, 1>(below, inverse_pivots, inflows, heads);
+        }
+    }
+
     /// One ladder by itself. It rounds otherwise than a batch does.
     pub(crate) fn solve_ladder<const N: usize>(ladder: &mut [Column<N>]) {
         let [tied, below, inflows @ ..] = ladder else { return };
@@ -43,6 +53,19 @@ vectorised! {
         for inflows in inflows {
             [*inflows] = substituted(&[*below], &[factors[0]], [*inflows]);
         }
+    }
+}
+
+#[inline(always)]
+fn substitute_by<const N: usize, const K: usize>(
+    below: &[Column<N>],
+    inverse_pivots: &[Column<N>],
+    inflows: &[Column<N>],
+    heads: &mut [Column<N>],
+) {
+    let factors = below.as_chunks::<K>().0.iter().zip(inverse_pivots.as_chunks().0);
+    for (((below, inverse_pivots), inflows), heads) in factors.zip(inflows.as_chunks().0).zip(heads.as_chunks_mut().0) {
+        *heads = substituted(below, inverse_pivots, *inflows);
     }
 }
 

@@ -18,7 +18,7 @@ mod sparse;
 mod stencil;
 
 pub(crate) use column::{Column, TINY};
-pub(crate) use ladder::{BATCH, heads, solve_batch, solve_ladder, solve_ladders, substituted};
+pub(crate) use ladder::{BATCH, heads, solve_batch, solve_ladder, solve_ladders, substitute, substituted};
 pub(crate) use lanes::{can_run, needs_avx2, uses_avx2};
 pub(crate) use layers::Layers;
 pub(crate) use plan::Band;
