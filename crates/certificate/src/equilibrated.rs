@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Demand, Norm, Quantity, Residual, Size,
+    Demand, Norm, Quantity, Residual, Size, Tolerance,
     norm::SumOfSquares,
     sums::{BATCH, lower, raise, reduce},
 };
@@ -58,6 +58,19 @@ impl Equilibrated {
 
     pub(crate) fn is_finite(&self) -> bool {
         [self.two.residual.computed, self.two.residual.rounding, self.two.rhs].iter().all(|size| size.is_finite())
+    }
+}
+
+impl Tolerance {
+    /// What it asks of an aquifer's `‖D⁻¹ r‖₂`, from estimates of the outer flows, of `‖D⁻¹ b‖₂` and of the rounding. That is infinite
+    /// if it cannot be told without a snapshot. It only times snapshots, and no verdict rests on it.
+    pub fn equilibrated_limit(self, outer_flows: f64, rhs: f64, rounding: f64) -> f64 {
+        let is_plain = self.norm == Norm::Two && self.reduction == 0.0 && self.relative * outer_flows > self.absolute;
+        if is_plain && rhs > 0.0 {
+            (SLACK_OF_AQUIFERS * self.relative * rhs).max(FLOOR * rounding)
+        } else {
+            f64::INFINITY
+        }
     }
 }
 

@@ -16,7 +16,7 @@ use freewheel_model::{
     groundwater::{Holding, Verdict},
 };
 
-use crate::{Readiness, Start, Step, Unit, Update, channels::RHS, spread::Spread};
+use crate::{Equilibrated, Readiness, Start, Step, Unit, Update, channels::RHS, spread::Spread};
 
 pub struct Deferred {
     unit: Box<dyn Unit>,
@@ -106,6 +106,10 @@ impl Unit for Deferred {
 
     fn discord(&self) -> f64 {
         self.unit.discord()
+    }
+
+    fn equilibrated(&self) -> Equilibrated {
+        self.unit.equilibrated()
     }
 
     fn disturbance(&mut self) -> Option<f64> {

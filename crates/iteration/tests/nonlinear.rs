@@ -66,6 +66,51 @@ fn another_night_needs_no_set_up_with_or_without_the_last_nights_heads() {
 }
 
 #[test]
+fn blocks_that_resume_send_their_guess_only_to_those_that_do_not() {
+    const GUESS: Channel = Channel::Start(0);
+    let (first, next) = (wetland(96, 12, 0), wetland(96, 12, 1));
+    let neighbours = |block: usize| first.patches[block].neighbours.len();
+    let (all, mut sweeps) = ((0..12).map(neighbours).sum::<usize>(), Vec::new());
+    for (waiting, edges) in [(0..12, all), (0..0, 0), (5..6, 2 * neighbours(5))] {
+        let mut rehearsal = solved_to(1e-6, &first);
+        let heads = rehearsal.values();
+        rehearsal.begin_resuming(next.rhs.clone(), |block| Some(heads[block].clone()), |it| !waiting.contains(&it));
+        let outcome = rehearsal.solve(1e-6, 5.0);
+        assert!(outcome.residual <= 1e-6, "{outcome:?}");
+        assert_eq!(rehearsal.edges_between_blocks(GUESS), edges);
+        sweeps.push(outcome.sweeps);
+    }
+    assert!(sweeps.iter().all(|&it| it < 1.3 * sweeps[0]), "{sweeps:?}");
+
+    // A run that has gone far from its checkpoint has nothing to resume from.
+    let mut rehearsal = solved_to(1e-6, &first);
+    let heads = rehearsal.values();
+    rehearsal.begin_resuming(next.rhs, |block| Some(heads[block].iter().map(|it| it + 1.0).collect()), |_| true);
+    assert!(rehearsal.solve(1e-6, 5.0).residual <= 1e-6);
+    assert_eq!(rehearsal.edges_between_blocks(GUESS), all);
+}
+
+#[test]
+fn blocks_know_the_equilibrated_size_of_their_right_hand_side_and_see_their_residual_fall() {
+    let parts = wetland(96, 4, 0);
+    let mut rehearsal = solved_to(1e-3, &parts);
+    let early = rehearsal.members[&block(0)].unit.equilibrated();
+    assert!(rehearsal.solve(1e-6, 5.0).residual <= 1e-6);
+    let late = rehearsal.members[&block(0)].unit.equilibrated();
+    assert!(0.0 < late.residual_squared && late.residual_squared < 1e-4 * early.residual_squared, "{early:?} {late:?}");
+
+    let (patch, mut equations) = (&parts.patches[0], parts.patches[0].equations());
+    let of_zero = |row: usize| {
+        let equation = equations.at(row);
+        let zeros = vec![0.0; equation.entries.len()];
+        let value = equation.nonlinear.map_or(0.0, |(kind, terms)| kind.value(terms, &zeros).value());
+        ((parts.rhs[0][row] - value) / equation.entries.iter().fold(0.0, |most, it| it.abs().max(most))).powi(2)
+    };
+    let ratio = late.rhs_squared / (0..patch.own_rows()).map(of_zero).sum::<f64>();
+    assert!((0.99..1.01).contains(&ratio), "{ratio}");
+}
+
+#[test]
 fn nor_do_other_withdrawals_from_the_water_table() {
     let parts = wetland(96, 12, 0);
     let mut rehearsal = solved_to(1e-6, &parts);

@@ -196,6 +196,10 @@ impl Unit for Levelled {
         if self.is_solving() { self.inner.discord() } else { 0.0 }
     }
 
+    fn equilibrated(&self) -> crate::Equilibrated {
+        self.inner.equilibrated()
+    }
+
     fn disturbance(&mut self) -> Option<f64> {
         if self.is_solving() { self.inner.disturbance() } else { None }
     }

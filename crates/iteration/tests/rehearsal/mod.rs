@@ -150,6 +150,16 @@ impl Rehearsal {
 
     /// Begins another run at time zero, on the same units. `guess` is asked about each block's index.
     pub fn begin(&mut self, rhs: Vec<Slab<f64>>, guess: impl Fn(usize) -> Option<Slab<f64>>) {
+        self.begin_resuming(rhs, guess, |_| false);
+    }
+
+    /// The same, and some blocks are told that the guess is what they last froze.
+    pub fn begin_resuming(
+        &mut self,
+        rhs: Vec<Slab<f64>>,
+        guess: impl Fn(usize) -> Option<Slab<f64>>,
+        resumes: impl Fn(usize) -> bool,
+    ) {
         self.make_steps();
         (self.now, self.links, self.rhs, self.ample) = (0.0, Links::default(), rhs, [0.0; 2]);
         self.events.clear();
@@ -157,7 +167,12 @@ impl Rehearsal {
         for (id, Member { role, mut unit, worker, .. }) in std::mem::take(&mut self.members) {
             let block = id.block().map(|block| block.index());
             let rhs = block.map(|block| self.rhs[block].clone());
-            unit.begin(Start { rhs, guess: block.and_then(&guess), ..Start::default() });
+            unit.begin(Start {
+                rhs,
+                guess: block.and_then(&guess),
+                resumes: block.is_some_and(&resumes),
+                ..Start::default()
+            });
             self.members.insert(id, Member::new(role, unit, worker));
         }
         self.workers.iter_mut().for_each(|worker| worker.is_busy = false);
@@ -189,6 +204,11 @@ impl Rehearsal {
         for (edge, payload) in self.newest.clone().into_iter().filter(|(edge, _)| lost.contains(&edge.to)) {
             self.send(edge, payload);
         }
+    }
+
+    /// How many of their neighbours blocks have sent something to on this channel, in this run.
+    pub fn edges_between_blocks(&self, channel: Channel) -> usize {
+        self.newest.keys().filter(|edge| edge.channel == channel && edge.from.tier == 0 && edge.to.tier == 0).count()
     }
 
     /// The units that share a worker with this one, itself included.

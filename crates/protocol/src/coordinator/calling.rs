@@ -27,6 +27,7 @@ impl Coordinator {
         // From the call until the blocks have frozen.
         let lead_s = round_trip.as_secs_f64() + run.progress.sweep_s / 2.0;
         let target = run.job.strategy.target();
+        run.timing.equilibrated_limit = run.equilibrated_limit(options.tolerance);
         if target.is_known && run.order.method.lets_blocks_rest() {
             run.timing.aim_at(target.norm, run.layout.active());
         }
@@ -83,6 +84,13 @@ impl Run {
         let passes = |residual| self.order.aim != Aim::Solution || criterion.certify(residual).is_some();
         let has_passed = snapshot.tallied.as_ref().is_some_and(|tallied| passes(tallied.sighting.residual));
         purpose == Purpose::Finish && snapshot.purpose != Purpose::Finish && !has_passed
+    }
+
+    fn equilibrated_limit(&self, tolerance: Tolerance) -> f64 {
+        let sizes = self.progress.equilibrated;
+        let [flows, rhs, rounding] =
+            [self.progress.scale_squared, sizes.rhs_squared, sizes.rounding_squared].map(f64::sqrt);
+        if self.order.aim == Aim::Solution { tolerance.equilibrated_limit(flows, rhs, rounding) } else { f64::INFINITY }
     }
 
     /// What trimming may add to each row's residual. Its effect is known only on the 2-norm of a symmetric system.

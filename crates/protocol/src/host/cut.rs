@@ -56,6 +56,8 @@ impl Resident {
         self.cut = Some(Cut { snapshot, frozen, tally: None, attempted: false, saved: None });
         let hash = self.cut.as_ref().and_then(Cut::hash);
         self.last_step.iter_mut().for_each(|step| step.frozen = hash);
+        self.last_frozen =
+            self.id.block().zip(hash).map(|(block, hash)| BlobName { dataset: snapshot.into(), block, hash });
     }
 }
 

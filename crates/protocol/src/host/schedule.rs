@@ -176,6 +176,7 @@ impl Host {
                 is_rhs_pinned: resident.duty.is_rhs_pinned,
                 blobs,
                 last_step,
+                is_guess_last_frozen: resident.last_frozen.is_some() && resident.last_frozen == resident.duty.guess,
                 late,
                 halvings,
             })),

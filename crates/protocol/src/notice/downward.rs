@@ -84,11 +84,13 @@ pub(crate) struct Work {
     pub ample: Ample,
 }
 
-/// When a block may leave the processor to others. Both are mean squares over its rows.
+/// When a block may leave the processor to others. All are mean squares over its rows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Ample {
     /// With a residual under this after a sweep, it has done its part...
     pub residual_squared: f64,
+    /// ...unless its equilibrated residual is over this...
+    pub equilibrated_squared: f64,
     /// ...and news that disturbs it by less than this is not worth another.
     pub disturbance_squared: f64,
 }

@@ -60,7 +60,7 @@ impl Skewed {
 
     /// Takes every residual afresh, after a cycle from the coarse values `u` if those are given.
     fn take(&mut self, u: Option<&[f64]>) -> f64 {
-        let (Layered { patch, frame, cells, rhs }, slots, ends) = (&mut self.even, &*self.slots, &*self.ends);
+        let (Layered { patch, frame, cells, rhs, .. }, slots, ends) = (&mut self.even, &*self.slots, &*self.ends);
         let Sparse { starts, columns, values } = patch.sparse();
         let (starts, columns, values, rhs) = (&**starts, &**columns, &**values, &**rhs);
         let firsts = &*cells.tile.columns.first_points;
