@@ -19,6 +19,10 @@ const LEAST_ROUNDS: u64 = 3;
 const PROGRESS: f64 = 0.5;
 /// ...of its least within so many.
 const PATIENCE: u32 = 20;
+/// Where a water table thins, the slopes are Picard's, and the steps may gain just enough to go on for ever. The last resort has the true
+/// derivatives, and solves a model of one block and so many rows at once. So that is given up to it after so many steps above the floor.
+const FEW_ROWS: u64 = 10_000;
+const MOST_STEPS_ON_FEW_ROWS: u32 = 30;
 /// At the floor a lucky step may count as progress, but none falls to this part.
 const STRIDE: f64 = 0.25;
 /// A step from nearly singular slopes may overshoot enormously and still come back. Beyond this many times `‖b‖`, it is
@@ -34,6 +38,7 @@ fn has_blown_up(residual: &Residual) -> bool {
 
 pub(crate) struct Newton {
     least_norm: f64,
+    steps_above_the_floor: u32,
     pub futile_steps: u32,
     /// The norm after the latest stride, and the steps since.
     stride_norm: f64,
@@ -86,6 +91,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
     pub(crate) fn follow_step(&mut self, verdict: Verdict, sighting: &Sighting) -> Next {
         if self.is_draw(sighting) {
             self.newton.note_draw(sighting.residual.norm);
+            self.newton.steps_above_the_floor += u32::from(!has_met_the_floor(&sighting.residual));
             self.newton.least_shift = self.newton.least_shift.min(Fence::shift_around(&sighting.residual));
         }
         match verdict {
@@ -99,7 +105,11 @@ impl<V: Copy + PartialEq> Strategy<V> {
 
     /// Starts the next step from its origin.
     fn step_on(&mut self) -> Next {
-        if self.newton.goes_on() { self.restart(true) } else { self.condemn(Self::leave_steps) }
+        let is_small_aquifer =
+            self.layout.is_water_balance() && self.layout.blocks.len() == 1 && self.layout.active() <= FEW_ROWS;
+        let can_step_down = is_small_aquifer && self.stage.aim.is_solution() && !self.methods_left().is_empty();
+        let creeps = can_step_down && self.newton.steps_above_the_floor >= MOST_STEPS_ON_FEW_ROWS;
+        if self.newton.goes_on() && !creeps { self.restart(true) } else { self.condemn(Self::leave_steps) }
     }
 
     /// Newton's steps have no safeguard, and their slopes are wrong behind a capped face and on dry ground. So where an aquifer's job
@@ -131,6 +141,7 @@ impl Default for Newton {
     fn default() -> Self {
         Self {
             least_norm: f64::INFINITY,
+            steps_above_the_floor: 0,
             futile_steps: 0,
             stride_norm: f64::INFINITY,
             steps_since_stride: 0,
