@@ -6,6 +6,8 @@
 //! A coarse point in a column that has dried has lost its links. But on a tile's border it still gets its part of what two blocks differ
 //! by, since the weights there cannot change. The tier above would move it by miles, so its owner *ties* it to where it is.
 
+use std::ops::Range;
+
 use freewheel_groundwater::{laws::NEARLY_DRY, tile::Role};
 
 use crate::hierarchy::layered::{
@@ -75,6 +77,19 @@ impl Floors {
                     *head = floor;
                 }
             }
+        }
+    }
+
+    /// Adds to `low` those of some columns whose `heads` in a layer are under their floors.
+    pub fn find_low(&self, cells: &Cells, layer: usize, columns: Range<usize>, heads: &[f64], low: &mut Vec<usize>) {
+        let Some(floors) = self.of_columns.get(columns.clone()) else { return };
+        let roles = &cells.tile.roles[cells.tile.layer(layer)][columns.clone()];
+        let are_low = || {
+            let cells = heads.iter().zip(floors).zip(roles);
+            cells.map(|((head, floor), &role)| (head < floor) & (role == Role::Convertible as u8))
+        };
+        if are_low().fold(false, |any, it| any | it) {
+            low.extend(columns.zip(are_low()).filter(|it| it.1).map(|it| it.0));
         }
     }
 
