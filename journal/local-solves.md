@@ -1,6 +1,7 @@
 # Making the nonlinear tiers find the answer
 
 [The nonlinear tiers](nonlinear-tiers.md) "needed no globalisation" on the province. On other regional models they failed as often as not.
+The focus and the leap have [since](real-ground-solves.md) replaced the solving of whole regions.
 
 Sweeps below are from the real units in simulated time, at one site, to 1e-8 of the outer flows, unless they are said to be of `bench/regional`.
 The machine had two to seven times as many busy threads as cores, so costs are good only as ratios.

@@ -105,9 +105,9 @@ own slopes at its own latest values, and nobody waits for a step to end. Snapsho
 3. Where the links have changed too, as they do where cells dry, it builds its own levels again, though not at every sweep. If the change is large or widespread, it sends its parent a *revision* of its part of the coarse matrix. The parent adds the links that have grown to its levels, and passes on what they add to its sketch.
    It makes its levels again only if they are small, if they no longer fit many points, or if the values creep where they do not fit.
    The coarse points never change, so set-up and revisions are kept from job to job, and a successor finds the same points.
-4. A block that gains slowly also solves the true equations, by Newton's method, on the columns where the water table is thin and steep and on those with most residual. That region grows until the block gains.
-   A cell in it costs about ten times as much as another. After a single bad sweep, the worst spots are solved so for the next three.
-5. Such a block holds back a coarse point that its parent moves in vain, and adds a part of its last move while its heads creep. [The journal](local-solves.md) has the reasons.
+4. A block that gains slowly also solves the true equations, by Newton's method, on the columns that hold its residual, mostly where the water table is thin and steep.
+   A cell costs about ten times as much there. If it is still slow, it *leaps* round its worst columns, by steps that may empty a hollow at once.
+5. Such a block holds back a coarse point that its parent moves in vain. While its heads creep it reports less ground, and adds a part of its last move. The journal has the reasons, [here](local-solves.md) and [here](real-ground-solves.md).
 6. A column that can run dry is kept above its lowest bottom or outlet. Where a water table gives trouble, each column is also held by its residual over a radius, which bounds the step of an island or a pond.
    No cell follows a coarse point that has dried. [The journal](dry-ground.md) has what each of these gains.
 

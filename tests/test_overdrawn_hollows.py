@@ -1,9 +1,14 @@
-"""One well that asks slightly more than reaches its hollow does not hold up the job."""
+"""A well that asks about as much as can reach it does not hold up the job."""
 
+import json
+
+import flopy
 import numpy as np
 import pytest
 import xarray as xr
 
+from freewheel import modflow
+from open_bugs import Breach, promised
 from support import freewheel
 
 SIDE = 256
@@ -31,13 +36,45 @@ def plain(width, at, rate):
     )
 
 
+def overdraw(store, width, at, time_limit):
+    """What reaches the hollow, and the job in which its well asks a thousandth more."""
+
+    def solve(rate, time_limit):
+        plain(width, at, rate).to_zarr(store, mode="w", write_empty_chunks=True)
+        return json.loads(freewheel("solve", store, "--blocks", 4, "--time-limit", time_limit, "--json").stdout)
+
+    supply = solve(1e6, 120)["shortfall"]["wells"][0]["got"]
+    return supply, solve(1.001 * supply, time_limit)
+
+
 @pytest.mark.parametrize(("width", "at"), [(1000, 85), (500, 122)], ids=["within a block", "where four blocks meet"])
 def test_a_well_that_asks_a_thousandth_too_much_gets_what_reaches_its_hollow(tmp_path, width, at):
-    def solve(rate):
-        plain(width, at, rate).to_zarr(tmp_path / "model.zarr", mode="w", write_empty_chunks=True)
-        job = freewheel("solve", tmp_path / "model.zarr", "--blocks", 4, "--time-limit", 120, "--json").json()
-        assert job["method"] == "nonlinear-tiers"
-        return job["shortfall"]["wells"][0]["got"]
+    supply, job = overdraw(tmp_path / "model.zarr", width, at, time_limit=120)
+    assert (job["certified"], job["method"]) == (True, "nonlinear-tiers")
+    assert job["shortfall"]["wells"][0]["got"] == pytest.approx(supply, rel=1e-4)
 
-    supply = solve(1e6)
-    assert solve(1.001 * supply) == pytest.approx(supply, rel=1e-4)
+
+@pytest.mark.xfail(strict=False, raises=Breach, reason="N810: the top lowers it too slowly, unless timing helps")
+def test_so_does_one_whose_hollow_no_block_holds_whole(tmp_path):
+    _, job = overdraw(tmp_path / "model.zarr", 250, 128, time_limit=15)
+    with promised():
+        assert (job["certified"], job["method"]) == (True, "nonlinear-tiers")
+
+
+def test_a_small_aquifer_whose_steps_creep_is_left_to_the_last_resort(tmp_path):
+    """A well in a confined stretch takes nearly all that the water table beside it can pass."""
+    mf6, kinds = flopy.mf6, np.ones((2, 1, 13), int)
+    kinds[1, 0, 5:8] = 0
+    made = mf6.MFSimulation(sim_ws=tmp_path, verbosity_level=0)
+    mf6.ModflowTdis(made)
+    mf6.ModflowIms(made, linear_acceleration="bicgstab")
+    model = mf6.ModflowGwf(made, modelname="strip", newtonoptions="NEWTON")
+    mf6.ModflowGwfdis(model, nlay=2, nrow=1, ncol=13, delr=80.0, delc=1000.0, top=20.0, botm=[0.0, -30.0])
+    mf6.ModflowGwfnpf(model, icelltype=kinds, k=1.0)
+    mf6.ModflowGwfic(model, strt=8.0)
+    mf6.ModflowGwfchd(model, stress_period_data=[((0, 0, 0), 8.0), ((0, 0, 12), 8.0)])
+    mf6.ModflowGwfwel(model, stress_period_data=[((1, 0, 6), -5450.0)])
+    made.write_simulation(silent=True)
+    result = modflow.solve(tmp_path, time_limit_s=60, progress=False)
+    # MODFLOW 6's lowest head.
+    assert result.heads.min() == pytest.approx(-119.2, abs=0.1)
