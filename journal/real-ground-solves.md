@@ -20,7 +20,7 @@ busy threads as cores and the build was incremental, so times are good only as r
 | **The focus**: only squares of 4 by 4 columns that hold residual are solved | Solving the whole region, and the spots | An earlier study's: 68 rounds and 47 µs became 48 and 25 on one seed. Three of six models still took over 80 |
 | **The leap**: Newton's steps round the worst squares, judged only where they end | | The same study: with the focus, 28 to 40 rounds on all six. Without it T1001's hollow is never emptied |
 | **Conjugate residuals** with coarse levels by aggregation, and an active set for wells, in every local solve | Biconjugate gradients with incomplete factors alone | Small Europe: 16 rounds for 17 or 18, at the same cost. With the factors' compensation at 0.5, for 0.95, the coarse levels are needed a quarter as often |
-| **Ties** at coarse points whose moves a block keeps undoing | | Hollows: 44 rounds for 70. Plain: 39 for 55 |
+| **Ties** at coarse points whose moves a block keeps undoing | | Hollows: 44 rounds for 70. Plain: 39 for 55. But in simulated time, and beside the next row, the plain takes 100 sweeps with them and 81 without |
 | **Less ground** at coarse points that creep | | Basin: 56 rounds, where 70 had left 1e-5. N126's model in six blocks: 43 for 49 |
 | No levels are built while the drains open | | Small Europe: 19 to 20 µs for 24 to 25, in the same rounds |
 | Nor while each sweep leaves under 0.4, and later builds serve longer | | Within the noise on easy models. A build costs 1.1 µs a cell, or three sweeps |
@@ -66,7 +66,17 @@ The wide plain, whose well asks only a thousandth too much, is not cured by any 
 
 ## Where it stands
 
-RESULTS
+These are single runs of `freewheel solve` on seven crowded cores, on seeds and months that nothing was tuned on. All were certified by the first method with no restart, and passed an independent water balance.
+
+| Europe | Million cells | Sweeps | Processor µs a cell |
+| --- | --- | --- | --- |
+| Seed 11, July | 1.8 | 36 | 36 |
+| Seed 13, September | 1.8 | 41 | 37 |
+| Seed 12, January | 1.8 | 53 | 42 |
+| Seed 14, May, four layers | 0.9 | 29 | 31 |
+
+**The marks of 10 µs and 35 sweeps are missed.** The basin takes 61 and 64 sweeps. The plain took 50 to 158 in 27 runs, of which one started again from its best vector.
+N126's model takes 46 to 49 sweeps in six blocks, and 52 to 55 in one.
 
 The profile is flat: no function has over 4%. Building levels is about a seventh, following the ground a tenth, and local solves a fifth.
 

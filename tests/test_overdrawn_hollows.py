@@ -47,9 +47,8 @@ def overdraw(store, width, at, time_limit):
     return supply, solve(1.001 * supply, time_limit)
 
 
-@pytest.mark.parametrize(("width", "at"), [(1000, 85), (500, 122)], ids=["within a block", "where four blocks meet"])
-def test_a_well_that_asks_a_thousandth_too_much_gets_what_reaches_its_hollow(tmp_path, width, at):
-    supply, job = overdraw(tmp_path / "model.zarr", width, at, time_limit=120)
+def test_a_well_that_asks_a_thousandth_too_much_gets_what_reaches_its_hollow(tmp_path):
+    supply, job = overdraw(tmp_path / "model.zarr", 1000, 85, time_limit=120)
     assert (job["certified"], job["method"]) == (True, "nonlinear-tiers")
     assert job["shortfall"]["wells"][0]["got"] == pytest.approx(supply, rel=1e-4)
 

@@ -91,7 +91,7 @@ def test_drains_do_not_turn_for_ever(tmp_path, land, seed):
     assert_unaided(judge([job], []))
 
 
-@pytest.mark.xfail(raises=Breach, reason="N126: symmetric slopes miss that it conducts less as it falls")
+@pytest.mark.xfail(strict=False, raises=Breach, reason="N126: in one block it takes about 50 sweeps, as a rule more")
 def test_an_aquifer_that_is_drawn_down_under_dry_layers_takes_few_more_sweeps_than_another():
     outcomes = [attempt(FAMILIES["deep"](41, 24), "cold", blocks, workers=2, time_limit=120) for blocks in (1, 6)]
     assert all(outcome.verdict in ("unaided", "aided") for outcome in outcomes)

@@ -14,4 +14,5 @@ Tests: `tests/test_regional_models.py::test_an_aquifer_that_is_drawn_down_under_
 **What was tried.** Momentum takes off up to 40%. [The journal](../local-solves.md#the-tier-above) has what did not help.
 [Cheaper local solves](../cheaper-local-solves.md) and the changes that came with them took the test's model to 43 to 49 sweeps, but `deep` at 26 million cells still takes 73.
 
-**The test is strict.** In six blocks its model takes 44 to 61 sweeps, on both sides of the mark of 50. In one it took 98 to 101 in four runs, so the test now holds both cuts to that mark.
+**Now.** With [leaps, and less ground where points creep](../real-ground-solves.md), the test's model takes 46 to 49 sweeps in six blocks. In one it takes 52 to 55, where it took about 100.
+That is so near the mark of 50 that the test may pass by chance, and so it is not strict.

@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: traces of a drought on real ground.
 
-Tests: `tests/test_overdrawn_hollows.py::test_a_well_that_asks_a_thousandth_too_much_gets_what_reaches_its_hollow`
+Tests: `crates/iteration/tests/hard_ground.rs::four_blocks_copies_of_a_hollow_on_their_corner_come_to_agree`
 
 **How it showed.** The blocks reported a residual of 1e-9 while the joined vector's stayed at 3e-3, for dozens of sweeps.
 
@@ -13,4 +13,4 @@ Nor did a block leap for a well in its overlap.
 
 **Fix.** The owner ties such a point, and leaps go by the residual of the whole frame. [The journal](../real-ground-solves.md#bodies-of-water-on-borders) has what else was tried.
 
-**Cost.** None was measured. A tie slows the smooth errors at its point for a few sweeps.
+**Cost.** A tie slows the smooth errors at its point for a few sweeps. The test ends without ties too, and a fifth sooner: their gain was seen on the drought, which no test has.

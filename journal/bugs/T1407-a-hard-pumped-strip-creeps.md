@@ -12,4 +12,4 @@ Tests: `tests/test_overdrawn_hollows.py::test_a_small_aquifer_whose_steps_creep_
 
 **Fix.** An aquifer of one block and at most 10,000 cells goes to the last resort after 30 steps above the floor of rounding. That has the true derivatives.
 
-**Cost.** Such a job says that it stepped down. A larger one still creeps.
+**Cost.** The strip takes five times the processor time of an easy one, and its job says that it stepped down. A larger model still creeps.

@@ -188,3 +188,27 @@ fn overdrawn_hollow(centre: f64, radius: f64) -> Store {
 fn a_well_that_asks_slightly_too_much_empties_its_hollow() {
     assert_solved_within(45.0, &overdrawn_hollow(30.0, 8.0), &[1, 4]);
 }
+
+#[test]
+fn four_blocks_copies_of_a_hollow_on_their_corner_come_to_agree() {
+    let far = |y: f64, x: f64| (y - 122.0).hypot(x - 122.0);
+    let bottom = |far: f64| {
+        if far < 16.0 { 20.0 - 400.0 * (1.0 - far / 16.0).powi(2) } else { 20.0 - (5.0 * (far - 16.0)).min(60.0) }
+    };
+    let is_drained = |y: f64, x: f64| far(y, x) > 24.0 && (far(y, x) < 28.0 || x % 20.0 == 0.0);
+    // A well that asks for far more gets 38,548.
+    let plain = Store::new(256, 1)
+        .with("top", &[], |_| 60.0)
+        .with("bottom", PLAN, |[y, x, _]| bottom(far(y, x)))
+        .with("drain_elevation", CELLS, |[y, x, _]| only_if(is_drained(y, x), 0.0))
+        .with("drain_conductance", &[], |_| 1e4)
+        .with("k", &[], |_| 15.0)
+        .with("convertible", &[], |_| 1.0)
+        .with("upstream_weighting", &[], |_| 1.0)
+        .with("recharge", &[], |_| 5e-3)
+        .with("well_y", &["well"], |_| 12_200.0)
+        .with("well_x", &["well"], |_| 12_200.0)
+        .with("well_layer", &["well"], |_| 0.0)
+        .with("well_rate", &["well"], |_| -38_590.0);
+    assert_solved_within(120.0, &plain, &[4]);
+}
