@@ -73,7 +73,10 @@ These are single runs of `freewheel solve` on seven crowded cores, on seeds and 
 | Seed 11, July | 1.8 | 36 | 36 |
 | Seed 13, September | 1.8 | 41 | 37 |
 | Seed 12, January | 1.8 | 53 | 42 |
-| Seed 14, May, four layers | 0.9 | 29 | 31 |
+| Seed 14, May, four layers | 1.0 | 29 | 28 |
+
+The drought of 8.8 million cells, from which the basin and the hollows were cut, is certified in 36 sweeps, at 28 µs and 680 bytes a cell. Its heads were not recomputed.
+With all but the last changes, of which the chief is less ground, it was not certified after 68 sweeps and 70 µs.
 
 **The marks of 10 µs and 35 sweeps are missed.** The basin takes 61 and 64 sweeps. The plain took 50 to 158 in 27 runs, of which one started again from its best vector.
 N126's model takes 46 to 49 sweeps in six blocks, and 52 to 55 in one.
@@ -84,4 +87,5 @@ The profile is flat: no function has over 4%. Building levels is about a seventh
 
 - Levels are still built whole. In the first builds nearly every square is stale, so building only those would gain only on blocks that creep.
 - The cycle and the scan still cover the whole frame while a few places are left.
+- [One tiny model](bugs/N812-a-tiny-model-of-free-hollows-runs-away.md) has got worse.
 - The cure for basins is a coarse matrix that is not symmetric. [N708](bugs/N708-an-overdrawn-delta-is-not-certified.md), and a delta and a coast that go on sinking, are as they were. Nothing yet names the place where an aquifer has no answer.
