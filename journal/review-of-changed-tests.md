@@ -244,3 +244,13 @@ An independent check read every change to an existing test from `3ea999a3` to `3
 | `hard_ground.rs` at two sites; `test_containment`, a million layers | Mended | They failed for want of a seal, and got one |
 
 The checker also changed `test_stated`, which nobody else has read: `seal` must now refuse a lost variable that is still listed ([N861](bugs/N861-seal-blesses-a-lost-variable.md)).
+
+The check then went on to `3d6f82a9`.
+
+| Test | Verdict | Why |
+| --- | --- | --- |
+| `conftest.py`, and the simulator's `--lost-site` | As strict | They keep the former wait before work moves. The new default has one test on processes and a story of its own, so the other fault tests do not try it |
+| `test_rebalancing`, and the judge's RL4 with its forgery | As strict, of **another rule** | `--keep-last` now counts across twins |
+| The judge, models that stay | **Weaker** | An earlier twin may go if its name has any `--keep-last`, without proof that it was empty. Its jobs are still checked one by one |
+| `test_containment`, kills from outside | Stricter | An expected failure must pass |
+| `seeds.rs`, the late crowd | **Weaker** as a record of N732 | The expected failure may now be any breach of progress. Its seed is the same |
