@@ -1,7 +1,7 @@
 //! Comparing the sites' copies of a store before they are made into one model.
 //!
 //! Sealed copies are compared by their seals. Others are compared file by file, so each site's workers share the
-//! hashing of its copy. A sealed or [partial](crate::partial) copy need not have the chunks that lie away from its site's
+//! hashing of its copy. A sealed or [partial] copy need not have the chunks that lie away from its site's
 //! blocks, but for those of `active`. The copy that a user means must be whole or partial.
 
 use std::collections::{BTreeMap, BTreeSet};
