@@ -78,6 +78,9 @@ These are single runs of `freewheel solve` on seven crowded cores, on seeds and 
 The drought of 8.8 million cells, from which the basin and the hollows were cut, is certified in 36 sweeps, at 28 µs and 680 bytes a cell. Its heads were not recomputed.
 With all but the last changes, of which the chief is less ground, it was not certified after 68 sweeps and 70 µs.
 
+Before, the July model took 69 sweeps and 89 µs, and the May one 37 and 42. A province of half a million cells takes the same as before: 28 and 31 sweeps, for 29 and 30.
+Behind the lab's slow links, a new drought of about a million cells in 24 blocks took 34 sweeps, and its next night 39. Both were checked.
+
 **The marks of 10 µs and 35 sweeps are missed.** The basin takes 61 and 64 sweeps. The plain took 50 to 158 in 27 runs, of which one started again from its best vector.
 N126's model takes 46 to 49 sweeps in six blocks, and 52 to 55 in one.
 
