@@ -1,6 +1,5 @@
 """What does not fit in memory or on the disks is refused, waits, or ends with that reason. It never wedges the cluster."""
 
-import functools
 import math
 import re
 import signal
@@ -51,6 +50,7 @@ def test_a_model_that_does_not_fit_is_refused_with_what_each_site_needs_and_has(
 @pytest.mark.parametrize("is_new", [False, True], ids=["under-way", "begun-meanwhile"])
 def test_a_batch_waits_for_a_machine_that_reboots_if_it_needs_its_memory(tmp_path, monkeypatch, is_new):
     """A reboot sends SIGTERM, which drains the worker and takes it off the roster."""
+    monkeypatch.setenv("FREEWHEEL_LOG", "info,freewheel_client=debug")
     with LocalCluster(tmp_path, "--sites=1", "--workers=3") as cluster:
 
         def limit_memory(mb):
@@ -77,11 +77,9 @@ def test_a_batch_waits_for_a_machine_that_reboots_if_it_needs_its_memory(tmp_pat
         wait_until(lambda: b"rebooting" in cluster.call("POST", "/v1/jobs", {"model": "basin"})[1], "it to be missed")
 
         batch = cluster.ask(*cluster.following("POST", "/v1/batches", plan))["id"]
-        # What its coordinator is asking too.
-        member = plan["each"] | {"night": 2, "member": {"series": batch, "index": 1}}
-        member["key"] = f"series-{batch}-{read()['attempt']}-member-1"
-        ask = functools.partial(cluster.call, "POST", "/v1/jobs", member, headers={"freewheel-worker": "1"})
-        wait_until(lambda: b"no longer fits" in ask()[1], "the member to wait")
+        # The batch names its obstacle only after a minute.
+        logs = list(tmp_path.glob("cluster/worker*/log"))
+        wait_until(lambda: any("no longer fits" in log.read_text() for log in logs), "the member to wait")
         cluster.run("cluster", "up").json()
         wait_until(lambda: read()["state"] == "finished", "the batch to end")
         assert [member["outcome"] for member in read()["members"]] == ["converged"] * 2
