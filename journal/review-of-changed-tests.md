@@ -254,3 +254,5 @@ The check then went on to `3d6f82a9`.
 | The judge, models that stay | **Weaker** | An earlier twin may go if its name has any `--keep-last`, without proof that it was empty. Its jobs are still checked one by one |
 | `test_containment`, kills from outside | Stricter | An expected failure must pass |
 | `seeds.rs`, the late crowd | **Weaker** as a record of N732 | The expected failure may now be any breach of progress. Its seed is the same |
+
+The checker changed `test_room` too, and nobody else has read that. Its batch's member could no longer be posted from outside, so the same refusal is awaited in the workers' logs, with the same limit.
