@@ -238,14 +238,14 @@ An independent check read every change to an existing test from `3ea999a3` to `3
 | `test_confinement` | As strict | Its stores are made readable, so that the guard is still what refuses them |
 | `test_fixed_points`, `test_text_files`, `test_places_and_gaps`, `test_ensembles` | As strict | They follow `--heading`, and two expected failures must pass |
 | `test_page`, `test_python_tutorials`, `test_shares_of_sites`, `client.rs`, the simulator's literals | As strict | Moves and names. More pages are run |
-| `test_regional_models`, N126 | Strict again | Its mark lost `strict`, which is now the default. One block took 54 or 55 sweeps in five runs, against a mark of 50 |
+| `test_regional_models`, N126 | **Weaker** as a record | Its mark is no longer strict, since it takes 52 to 55 sweeps against a mark of 50. What it asserts is the same |
 | `test_delicate_levels`, hollows that spill | As strict, of **another rule** | The higher hollow now wins, as the changelog says, so the expected levels moved by up to 15 m. The tolerance is the same, and three blocks must pass |
 | `test_budgets_of_parts`, `test_lingering_faults` | Stricter | Expected failures must pass |
 | `hard_ground.rs` at two sites; `test_containment`, a million layers | Mended | They failed for want of a seal, and got one |
 
 The checker also changed `test_stated`, which nobody else has read: `seal` must now refuse a lost variable that is still listed ([N861](bugs/N861-seal-blesses-a-lost-variable.md)).
 
-The check then went on to `3d6f82a9`.
+The check then went on to `464c0b99`.
 
 | Test | Verdict | Why |
 | --- | --- | --- |
@@ -254,5 +254,8 @@ The check then went on to `3d6f82a9`.
 | The judge, models that stay | **Weaker** | An earlier twin may go if its name has any `--keep-last`, without proof that it was empty. Its jobs are still checked one by one |
 | `test_containment`, kills from outside | Stricter | An expected failure must pass |
 | `seeds.rs`, the late crowd | **Weaker** as a record of N732 | The expected failure may now be any breach of progress. Its seed is the same |
+| `test_cascades`, a confined pocket | **Weaker** | Only 15 of its 30 solves must be certified, in 30 s each, where all had to be. That makes room for a regression, N812, which has its own expected failure. Every certified level must still be right |
+| `test_fleet`, the rehearsal of `iteration` | As strict | A safer teardown, and a new way to begin |
+| `etcd/tests.rs`, a crowd of clients | Mended | It joined a cluster that nobody had founded |
 
 The checker changed `test_room` too, and nobody else has read that. Its batch's member could no longer be posted from outside, so the same refusal is awaited in the workers' logs, with the same limit.

@@ -235,6 +235,7 @@ async fn leadership_follows_the_coordinator_and_loses_none_of_its_writes() {
 #[tokio::test] // T1203
 async fn a_crowd_of_clients_opens_few_connections_and_the_protocol_waits_for_none_of_them() {
     let cluster = Cluster::start(1);
+    cluster.found(&[0], "ours").await;
     let (member, relay) = (cluster.members[0].client, tokio::net::TcpListener::bind((own_host(), 0)).await.unwrap());
     let (address, opened) = (relay.local_addr().unwrap(), Arc::new(AtomicU64::new(0)));
     let count = opened.clone();
