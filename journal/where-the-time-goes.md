@@ -90,3 +90,8 @@ The first three rows were measured on prototypes, in the lab at 6 and 25 million
 
 **Better packing of a result was tried, and dropped.** Predicting each head from those before it, by the best of four formulas and eight lags for each group, saves 4 or 5 bits of about 38.
 The rest are what the tolerance needs. So the end's traffic can shrink only by sending the high bits before the call.
+
+## 2. What do those changes gain, and does real ground run at all?
+
+**Question:** on one fleet, what do the old build and the new take for the same four nights, and where does the new one's time go? Resuming pays only where the sites' borders are this long.
+And is a model of real ground admitted and certified at this size? It has never been tried, and it needs a terabyte.
