@@ -5,6 +5,9 @@
 //! two copies then differ, and their difference makes the tier above ask for the same move again: a false fixed point, at which no block has any residual.
 //!
 //! So the owner reports more ground at such a point. The tier above then passes on the owner's own value, and the true fixed point stays as it is.
+//!
+//! Only a block on hard ground ties any. Elsewhere a point that falls short is only waiting for a neighbour's news, and a tie
+//! slows it further (journal/where-the-time-goes.md).
 
 /// A move is refused if the point has gone no more than this part of what it falls short by...
 const REFUSED: f64 = 0.1;
@@ -22,11 +25,11 @@ pub(super) struct Refusals {
 
 impl Refusals {
     /// A sweep was asked to take the coarse values from the first of these to the second, and has left them at the third.
-    pub fn note_sweep(&mut self, [before, wanted, after]: [&[f64]; 3], has_local_solves: bool) {
+    pub fn note_sweep(&mut self, [before, wanted, after]: [&[f64]; 3], may_refuse: bool) {
         self.of_points.resize(before.len(), (0, 0.0));
         for (point, (refusals, tie)) in self.of_points.iter_mut().enumerate() {
             let (moved, short) = (after[point] - before[point], wanted[point] - after[point]);
-            let is_refused = has_local_solves && moved.abs() < REFUSED * short.abs();
+            let is_refused = may_refuse && moved.abs() < REFUSED * short.abs();
             *refusals = if is_refused { refusals.saturating_add(1) } else { 0 };
             *tie = if *refusals >= REFUSALS { TIE } else { f32::from(*tie > LEAST_TIE) * *tie / 2.0 };
         }
