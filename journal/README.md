@@ -16,6 +16,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [where-the-time-goes.md](where-the-time-goes.md) | Each phase of a night at full size: its tail, and what the machines did meanwhile |
 | [local-relaxation.md](local-relaxation.md) | Solving round the few columns that hold a block's residual |
 | [first-snapshots.md](first-snapshots.md) | Why the first snapshot missed in tight ground, and the estimate that sees it |
+| [one-majority.md](one-majority.md) | One majority that both confirms and vouches for the catalog. It is not merged, and is kept as a patch |
 | [ten-seconds.md](ten-seconds.md) | The runs at 2 billion cells since `c3f1440b`, and the bottleneck that each found |
 | [slowest-machines.md](slowest-machines.md) | A large job goes at the pace of its slowest sound machine, so blocks move by measured pace |
 | [province-at-full-size.md](province-at-full-size.md) | The same with a coast and a water table |

@@ -66,7 +66,7 @@ The last column compares the last machine with the median one: how many blocks i
 
 | Phase | Machines were | Because |
 | --- | --- | --- |
-| Until the first sweep of a warm night: 2.6 to 6.3 s | **Waiting**, for 58 to 67% of their cores | Every block waits for 17 lines of its neighbours' heads. Those on the sites' borders are about 20 MB on each slow link, which the last night's spares are using too |
+| Until the first sweep of a warm night: 2.6 to 6.3 s | **Waiting**, for 58 to 67% of their cores | Every block waits for 17 lines of its neighbours' heads. We took the cause to be those on the sites' borders, about 20 MB on each slow link, which the last night's spares are using too. That was only a part: see the second run |
 | Set-up of a cold night: 3.8 s | Busy | It touches its memory for the first time |
 | Iterating: 6 to 9.5 s | Busy, and then held by **the tail** | A sweep takes 35 ns a cell, and the median block gains 1.6 digits a second. It is done one to four seconds before the job |
 | From the call to the end: 3.8 to 5.1 s | Sending, and then held by **the tail** | In the best night half of the copies were stored within 1 s of the call, nine tenths within 2, and the last at 3.8 |
@@ -95,3 +95,48 @@ The rest are what the tolerance needs. So the end's traffic can shrink only by s
 
 **Question:** on one fleet, what do the old build and the new take for the same four nights, and where does the new one's time go? Resuming pays only where the sites' borders are this long.
 And is a model of real ground admitted and certified at this size? It has never been tried, and it needs a terabyte.
+
+The model was that of run 1, on another fleet of the same kind. Single runs, in this order.
+
+| Seconds | Load | Cold | Three nights, each from the last | Their sweeps | Snapshots' share |
+| --- | --- | --- | --- | --- | --- |
+| `79ee5752` | | **22.9** | **17.2, 22.9, 17.8** | 27, 34, 26 | 8 and 11%, in the last two |
+| `3ea999a3` | 23.6 | 15.0 | 13.8, 12.7, 14.2 | 25, 25, 29 | 13 to 16% |
+| With ties only on hard ground | 24.5 | 14.9 | 16.0, 14.5, 13.1 | 25, 27, 25 | 11 to 12% |
+
+The last row's build was incremental, with the protocol and the server optimised less, so it is somewhat slower than a release would be. Its last answer was recomputed, as 1.3543e-9 for the certified 1.3550e-9. Its memory peaked at 213 bytes a cell.
+The other rows' answers were not recomputed: for the first we stopped some machines while others were still reading.
+
+**The cures for real ground had made the province half as slow again, and no small model showed it.** The median block gained 2 digits a second, for 1.6 before, but one or two blocks then held the job for five to ten seconds, in their discord alone.
+A build with switches found the cause, in one warm night each:
+
+| Left out | Seconds |
+| --- | --- |
+| A block's alert after one stagnant sweep | 23.3 |
+| Local relaxation | 15.3 |
+| **Ties** | 12.9 |
+| Ties, alerts, leaps and the softening of points that creep | 12.0 |
+
+A block with local solves in 0.4% of its columns tied the coarse points that fell short of the parent's values. Under delay they do so for want of a neighbour's news, and a tie keeps them so. Now only a block on hard ground ties any. No test shows this.
+Alerts are wasteful too: in that build's cold night 4,305 of the 4,320 blocks made local solves, in a fifth of all sweeps.
+
+**So nothing was gained at full size.** The last warm night of the last row:
+
+| Phase | Half, s | 90% | Last | Computing | Making | Messages | Disk | Other processes | Idle | Sent, MB/s | Written | The last machine |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Begun | 0.61 | 0.78 | 1.03 | 29% | 17% | 6% | 9% | 13% | 26% | 25 | 10 | blocks ×0.8, tasks ×1.2 |
+| Set up, and swept once | 2.05 | 2.13 | 3.45 | 36% | 0% | 3% | 0% | 11% | 51% | 19 | 5 | blocks ×0.2, tasks ×3.3 |
+| Iterated until the last call | 9.75 | 9.76 | 9.76 | 69% | 0% | 4% | 0% | 13% | 14% | 19 | 4 | blocks ×1.2, tasks ×0.9 |
+| Frozen | 10.41 | 10.78 | 10.96 | 44% | 0% | 9% | 7% | 20% | 21% | 154 | 389 | blocks ×0.7, tasks ×2.7 |
+| Tallied | 11.37 | 11.77 | 11.96 | 55% | 0% | 9% | 0% | 19% | 17% | 147 | 152 | blocks ×1.2, tasks ×0.9 |
+| Stored twice | 12.05 | 12.34 | 12.47 | 32% | 0% | 5% | 0% | 13% | 50% | 44 | 39 | blocks ×0.6 |
+| Ended |  |  | 12.51 |  |  |  |  |  |  |  |  |  |
+
+### What stands in the way
+
+| Seconds | What | The measurement |
+| --- | --- | --- |
+| 1.5 to 4.5, for 0.6 | **No block sweeps until the last has begun**, since the top waits for every share | In that night nine tenths of the machines had begun by 0.8 s, the last block started at 1.4, and the first sweep came at 1.5. Resuming took only a tenth off the links' bytes. The nights that wait longest are those in which machines send 120 to 160 MB/s of earlier spares |
+| 7 to 8, for 1.1 | **Sweeps**, at three times their roof, on 69% of the cores | The median block needs 20 of them, at 3.1 a second |
+| 1 to 3 of those | **The slowest machine**, or blocks that were moved off it, or one hard block | At the call the median block was one to two digits ahead of the job |
+| 2.7, for 0.7 | **Storing the result** through the tunnels, beside the tally | 150 to 180 MB/s sent and 390 to 450 written by each machine, with half of the cores computing |

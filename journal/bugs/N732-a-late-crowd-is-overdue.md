@@ -21,6 +21,7 @@ If its fences still stand too far apart, a third waits for the finest, as the se
 The story had already come to end in time when J11's fix changed the messages, so it does not show this fix. The strategy's two tests do. The story's limit and seed are as they were.
 
 **What is left.** Once N761's fix had added a flag to each job's record, the story failed again: one job outlasts its user's patience. So the fix does not cover all its draws. That run was not traced, and the test is expected to fail.
-After the mends of [faults-in-the-forecast.md](../faults-in-the-forecast.md) the whole story was overdue again, as at first, with a job still yielding to higher priorities. That was not traced either. The test expects either breach of progress.
+After the mends of [faults-in-the-forecast.md](../faults-in-the-forecast.md) the whole story was overdue again, as at first, with a job still yielding to higher priorities. That was not traced either.
+With the present lengths of messages the story ends in time, so its test must pass again, with the same seed and limit. Nothing was mended for it, and no test now shows the bug.
 
 **Cost.** A job whose bound cannot be had may seek one more pair of fences before it says so.

@@ -306,7 +306,6 @@ fn a_crowd_on_two_slow_machines_ends_within_its_story() {
 }
 
 #[test]
-#[should_panic(expected = "Progress: ")] // N732: the crowd is overdue, or one job of it is
 fn no_job_of_that_crowd_waits_long_for_a_lucky_fence() {
     simulate_late_crowd(96658840, 4).unwrap_or_else(|breach| panic!("{breach}"));
 }
