@@ -1,12 +1,14 @@
 """A model follows the sites that there are: by one command, or by itself once one has stayed away."""
 
 import shutil
+import time
 from collections import defaultdict
 
 import numpy as np
 import pytest
 import xarray as xr
 
+import freewheel
 from lab import wait_until
 from local_cluster import LocalCluster
 from open_bugs import Breach, promised
@@ -366,3 +368,49 @@ def test_by_default_work_soon_leaves_a_site_that_is_down_to_one_machine(tmp_path
         assert night["certified"]
         assert "site2" not in cluster.ask("GET", f"/v1/models/{night['model']}/layout")["sites"]
         wait_until(lambda: cluster.ask("GET", f"/v1/jobs/{job['id']}")["model"] != job["model"], "the other job's move")
+
+
+def test_a_python_model_outlives_the_twin_that_it_was_loaded_as(tmp_path):
+    with LocalCluster(tmp_path, "--sites=3", "--workers=6") as cluster:
+        switch_off_a_site(cluster)
+        wait_until(lambda: any(site["absent"] for site in cluster.ask("GET", "/v1/cluster")["sites"]), "its absence")
+        cluster.run("load", "basin:side=48", "--blocks", 6).json()
+        cluster.run("cluster", "up").json()
+        client = freewheel.connect(cluster.apis, cluster.authority.parent)
+        (model,) = client.models()
+        twin = cluster.run("rebalance", "basin").json()
+        # As `keep_last` does, once it has deleted the last of its jobs.
+        cluster.run("delete", "--model", model.id).json()
+        job = client.watch(client.submit(model))
+        assert job.json["model"] == twin["id"] != model.id
+
+        client.delete(job)
+        client.delete(model)
+        cluster.run("load", "basin:side=48,seed=9", "--name", "basin", "--blocks", 6).json()
+        with pytest.raises(freewheel.BadInput, match="there is no model"):
+            client.submit(model)
+
+
+@pytest.mark.xfail(reason="N823: only the coordinator's memory holds the deletion", raises=Breach)
+def test_a_deleted_twin_stays_deleted_under_a_new_coordinator(tmp_path, monkeypatch):
+    def models():
+        return {model["id"] for model in cluster.run("models").json()}
+
+    with LocalCluster(tmp_path, "--sites=3", "--workers=6") as cluster:
+        cluster.run("load", "basin:side=48", "--blocks", 6).json()
+        switch_off_a_site(cluster)
+        wait_until(lambda: any(site["absent"] for site in cluster.ask("GET", "/v1/cluster")["sites"]), "its absence")
+        cluster.run("rebalance", "basin").json()
+        cluster.run("cluster", "up").json()
+        left = models()
+        cluster.run("delete", "--model", cluster.run("rebalance", "basin").json()["id"]).json()
+        assert len(left) == 2 and models() == left
+
+        cluster.run("cluster", "down")
+        monkeypatch.setenv("FREEWHEEL_RELOCATE_AFTER", "1")
+        cluster.run("cluster", "up").json()
+        # A model moves back after twelve times that wait.
+        for _ in range(120):
+            if models() != left:
+                raise Breach("the deleted twin was made again")
+            time.sleep(1)

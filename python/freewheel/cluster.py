@@ -289,11 +289,18 @@ class Cluster:
         return command.run(name, *arguments, **options)
 
     def _name(self, model: Model | str) -> str:
-        """Numbers mean nothing in another cluster, so a `Model` is first held against the one that has its number here."""
+        """Numbers mean nothing in another cluster, so a `Model` is first held against the one that has its number here.
+
+        If that number is gone, as when `keep_last` has freed it after a move, its newest twin stands for it.
+        """
         if not isinstance(model, Model):
             return model
         identity = operator.attrgetter("name", "matrix_hash", "rhs_hash")
-        if any(own.id == model.id and identity(own) != identity(model) for own in self.models()):
+        stored = {own.id: own for own in self.models()}
+        if model.id not in stored:
+            twins = (own.id for own in stored.values() if own.id > model.id and identity(own) == identity(model))
+            return str(max(twins, default=model.id))
+        if identity(stored[model.id]) != identity(model):
             raise BadInput(f"model {model.id} of this cluster is another model; that one is from another cluster")
         return str(model.id)
 

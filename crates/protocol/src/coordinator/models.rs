@@ -192,6 +192,9 @@ impl Coordinator {
             }
             self.ledger.edit().models.remove(&id);
             self.ledger.edit().layouts.remove(&id);
+            if model.derivation.is_none() {
+                self.forgo_return(&model);
+            }
         }
         Ok((!self.ledger.agreed.models.contains_key(&id)).then_some(Reply::Done))
     }

@@ -21,7 +21,8 @@ use super::{
     survival::Reckoning,
 };
 use crate::{
-    Chore, ChoreFailure, ChoreId, ChoreOutcome, ChoreWork, Gravity, JobId, ModelId, Refusal, SeriesState, Time,
+    Chore, ChoreFailure, ChoreId, ChoreOutcome, ChoreWork, Gravity, JobId, ModelId, ModelRecord, Refusal, SeriesState,
+    Time,
 };
 
 /// Before a chore is given again. It doubles each time.
@@ -46,6 +47,8 @@ pub(super) struct Rescues {
     /// The models on which a submission has been refused, and when that last was for want of a twin.
     asked_for: BTreeMap<ModelId, Time>,
     efforts: BTreeMap<Rescued, Effort>,
+    /// The models that got their name back when a later twin was deleted. To let them return would undo that deletion.
+    staying: BTreeSet<ModelId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -197,12 +200,20 @@ impl Coordinator {
         jobs.collect()
     }
 
+    /// Called once a loaded model has been deleted.
+    pub(super) fn forgo_return(&mut self, deleted: &ModelRecord) {
+        let heir = self.newest_model_called(&deleted.name).map(|it| it.id).filter(|&heir| heir < deleted.id);
+        self.rescues.staying.retain(|model| self.ledger.wanted.models.contains_key(model));
+        self.rescues.staying.extend(heir);
+    }
+
     fn able_to_return(&self, sites: &Sites) -> BTreeSet<Rescued> {
         let (mut newest_called, mut returns) = (BTreeMap::new(), BTreeSet::new());
         for model in self.ledger.wanted.models.values().rev().filter(|model| model.derivation.is_none()) {
             let newest = *newest_called.entry(&model.name).or_insert(model.id);
             let is_back = |site: &Site| site.well_for / WAITS_BEFORE_A_RETURN >= self.wait_before_moving(newest, sites);
-            if newest != model.id && self.sites_left(model.id, newest, sites).any(is_back) {
+            let may_return = newest != model.id && !self.rescues.staying.contains(&newest);
+            if may_return && self.sites_left(model.id, newest, sites).any(is_back) {
                 returns.insert(Rescued::Return(newest));
             }
         }

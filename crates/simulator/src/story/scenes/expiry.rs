@@ -102,3 +102,32 @@ fn nights_are_counted_across_moves_and_the_twins_that_they_empty_are_freed() {
         Ok(())
     });
 }
+
+#[test] // N821
+fn a_model_does_not_move_back_again_once_the_twin_that_did_is_deleted() {
+    play(0..2, &[2, 2], async |simulation, client, _| {
+        let (cube, shares) = (problem(simulation, "cube:side=4,seed=1", 4), simulation.world().fleet.shares());
+        let is_moving = || {
+            let nodes = Vec::from_iter(simulation.world().nodes());
+            nodes.into_iter().any(|node| !simulation.world().chores(node).is_empty())
+        };
+        let mut model = client.load(&cube).await?;
+        for sites in [1, 2] {
+            if sites == 2 {
+                while !is_moving() {
+                    simulation.world().note_fault(Duration::ZERO);
+                    simulation.sleep(Duration::from_secs(10)).await;
+                    assert!(simulation.now() < Duration::from_secs(4000), "it never began to move back");
+                }
+            }
+            let layout = cube.layout.reshared(&shares[..sites]).expect("these are shares");
+            let problem = Rc::new(Problem { layout: layout.into(), ..Problem::clone(&cube) });
+            model = client.try_to_load_as(&problem, None, Some(model)).await?.expect("nothing is wrong");
+        }
+        simulation.auditor().expect_deletion(model.0);
+        client.delete_model(model).await?;
+        simulation.sleep(Duration::from_secs(20)).await;
+        assert!(!is_moving());
+        Ok(())
+    });
+}
