@@ -39,7 +39,7 @@ pub(super) const STAGES: [Range<usize>; 3] = [RISING..DOUBT, DOUBT..BESIDE, BESI
 
 pub(super) struct Loose {
     pub marks: Marks<7>,
-    /// For each own point, how far its head is above its bottom, and the size of its residual.
+    /// For each own point, how far its head is above its bottom or any lower level that it is pumped from, and the size of its residual.
     depths: Vec<f64>,
     residuals: Vec<f64>,
     /// The own points that are pumped.
@@ -64,14 +64,16 @@ impl Loose {
         for point in 0..patch.own_rows() {
             let cell @ Cell { head, rhs, links, equation, .. } = reader.at(point);
             let outer = || links.iter().filter(|it| it.other.is_none());
+            // A support has no water to give. If it held a film up, that would seem to hold up the pond beside it.
+            let real = || outer().filter(|it| !matches!(it.law, Law::Support { .. }));
             for mark in [RISING, FALLING] {
                 let hold: f64 =
-                    outer().map(|it| it.law.response([head, it.beyond], 0, cells.moves(mark == RISING))).sum();
+                    real().map(|it| it.law.response([head, it.beyond], 0, cells.moves(mark == RISING))).sum();
                 this.marks.lower(mark, point as u32, as_mark(hold.min(cells.survey.scales.noise)));
             }
-            let is_given = |it: &Link| it.law.loss(head, it.beyond)[0] < 0.0 && !matches!(it.law, Law::Support { .. });
+            let is_given = |it: &Link| it.law.loss(head, it.beyond)[0] < 0.0;
             let ties = Ties::of(equation, rhs);
-            if ties.is_stirred || outer().any(is_given) {
+            if ties.is_stirred || real().any(is_given) {
                 this.marks.lower(FED, point as u32, 0.0);
             }
             let outlet = |it: &Link| match it.law {
@@ -84,7 +86,9 @@ impl Loose {
             let loss: f64 = links.iter().map(|it| it.law.loss(head, it.beyond)[0]).sum();
             let rounding = f64::EPSILON * cell.conductance * (head.abs() + cells.survey.scales.metre);
             this.residuals.push((rhs - loss).abs() + rounding);
-            this.depths.push((head - ties.bottom) / cells.survey.scales.metre);
+            // Evapotranspiration may reach under a dry cell, and pump the water there.
+            let feet = links.iter().filter(|it| matches!(it.law, Law::Ramp { .. })).map(|it| it.law.level());
+            this.depths.push((head - feet.fold(ties.bottom, f64::min)) / cells.survey.scales.metre);
         }
         this
     }

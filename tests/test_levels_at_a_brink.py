@@ -1,0 +1,76 @@
+"""Water whose sources balance stands at its initial head, though the method has left it at a rim or an idle drain."""
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import freewheel
+from open_bugs import Breach, promised
+from small_aquifers import wells
+from test_invariance import LIMIT
+from test_zarr import write
+
+pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")
+
+
+def plateau(hollows, rows, columns, width, layers=1):
+    """Flat rock at 25 m, with a lake along the west. Each hollow is a range of columns, and spans all but the outer rows."""
+    floor, lake = np.full((rows, columns), 25.0), np.full(columns, np.nan)
+    floor[:, :2], lake[0] = 0, 5
+    for hollow in hollows:
+        floor[1:-1, hollow] = 0
+    bottom = np.array([(floor + 50) / 2, floor][-layers:])
+    at = dict(layer=np.arange(layers) + 1, y=width * (np.arange(rows) + 0.5), x=width * (np.arange(columns) + 0.5))
+    model = xr.Dataset({"bottom": (("layer", "y", "x"), bottom)}, at)
+    lake = xr.DataArray(lake, dims="x").where(model.layer == layers)
+    return model.assign(top=50.0, k=5.0, convertible=True, initial_head=10.0, fixed_head=lake)
+
+
+def lowest_heads(model, folder, guess=None, time_limit_s=LIMIT):
+    shape = [model.sizes[it] for it in ("y", "x", "layer")]
+    x0 = guess and np.full(np.prod(shape), guess)
+    result = freewheel.solve(write(model, folder / "m.zarr"), blocks=1, x0=x0, time_limit_s=time_limit_s)
+    return result.x.reshape(shape)[..., -1]
+
+
+@pytest.mark.parametrize("rate", [2.0**-7, 2.0**-5, 2.0**-3])
+@pytest.mark.parametrize("guess", [None, 30.0])
+def test_the_film_on_a_plateau_does_not_hold_a_hollow_at_its_rim(tmp_path, rate, guess):
+    model = plateau([np.s_[3:6], np.s_[7:10], np.s_[11:14]], 5, 15, 512.0, layers=2)
+    model = model.assign(upstream_weighting=True, recharge=1e-4 * (model.x < 1024))
+    model = wells(model, (3, 11, 2, -rate), (3, 13, 2, rate))
+    assert lowest_heads(model, tmp_path, guess)[3, [4, 8, 11]] == pytest.approx(10, abs=1e-3)
+
+
+@pytest.mark.parametrize("guess", [None, 5.0, 24.0])
+def test_evapotranspiration_from_under_a_dry_cell_pumps_the_water_there(tmp_path, guess):
+    model = plateau([np.s_[3:5]], 4, 6, 8.0, layers=2)
+    trees, drain = ((model.y == model.y[1]) & (model.x == model.x[it]) for it in (3, 4))
+    model = wells(model, (2, 4, 2, 1.0)).assign(
+        evapotranspiration_rate=trees / 64,
+        evapotranspiration_surface=5.5,
+        evapotranspiration_depth=1.0,
+        drain_elevation=xr.where(drain & (model.layer == 2), 19.5, np.nan),
+        drain_conductance=1.0,
+    )
+    assert lowest_heads(model, tmp_path, guess)[1, 3] == pytest.approx(10, abs=0.01)
+
+
+@pytest.mark.xfail(strict=False, raises=Breach, reason="N773: a hollow with a faint doublet runs to its time limit")
+def test_a_hollow_with_a_faint_doublet_is_certified(tmp_path):
+    model = wells(plateau([np.s_[3:5]], 4, 6, 8.0), (1, 3, 1, -0.01), (2, 4, 1, 0.01))
+    with promised(freewheel.NotCertified):
+        heads = lowest_heads(model, tmp_path, time_limit_s=3)
+    assert heads[1, 3] == pytest.approx(10, abs=1e-3)
+
+
+@pytest.mark.xfail(strict=True, raises=Breach, reason="N774: a fall from a fixed head is taken to hold the level")
+def test_a_fall_from_a_fixed_head_holds_no_level(tmp_path):
+    """The lake falls into the pocket at 50 m³/d, and the well takes that."""
+    columns = (50, 30, 31, 31), (30, 0, np.nan, 9), (30, 0, np.nan, 7)
+    cells = np.array([[1, top, bottom, 100, 5, 5, 5, 1, fixed, initial] for top, bottom, fixed, initial in columns])
+    faces = np.array([[0, 1, 2, 100, 5, 5, 0], [1, 2, 0, 10, 5, 5, 0]], float)
+    np.savez(tmp_path / "aquifer.npz", cells=cells, faces=faces, formulation="perched", wells=np.array([[2, -50.0]]))
+    heads = freewheel.solve(tmp_path, blocks=1, x0=np.full(3, 14.0), time_limit_s=LIMIT).x
+    with promised():
+        assert heads[2] == pytest.approx(7, abs=1e-3)
