@@ -26,11 +26,11 @@ def plateau(hollows, rows, columns, width, layers=1):
     return model.assign(top=50.0, k=5.0, convertible=True, initial_head=10.0, fixed_head=lake)
 
 
-def lowest_heads(model, folder, guess=None, time_limit_s=LIMIT):
+def solved(model, folder, guess=None, time_limit_s=LIMIT):
     shape = [model.sizes[it] for it in ("y", "x", "layer")]
     x0 = guess and np.full(np.prod(shape), guess)
     result = freewheel.solve(write(model, folder / "m.zarr"), blocks=1, x0=x0, time_limit_s=time_limit_s)
-    return result.x.reshape(shape)[..., -1]
+    return result.x.reshape(shape)
 
 
 @pytest.mark.parametrize("rate", [2.0**-7, 2.0**-5, 2.0**-3])
@@ -39,7 +39,7 @@ def test_the_film_on_a_plateau_does_not_hold_a_hollow_at_its_rim(tmp_path, rate,
     model = plateau([np.s_[3:6], np.s_[7:10], np.s_[11:14]], 5, 15, 512.0, layers=2)
     model = model.assign(upstream_weighting=True, recharge=1e-4 * (model.x < 1024))
     model = wells(model, (3, 11, 2, -rate), (3, 13, 2, rate))
-    assert lowest_heads(model, tmp_path, guess)[3, [4, 8, 11]] == pytest.approx(10, abs=1e-3)
+    assert solved(model, tmp_path, guess)[3, [4, 8, 11], 1] == pytest.approx(10, abs=1e-3)
 
 
 @pytest.mark.parametrize("guess", [None, 5.0, 24.0])
@@ -53,15 +53,15 @@ def test_evapotranspiration_from_under_a_dry_cell_pumps_the_water_there(tmp_path
         drain_elevation=xr.where(drain & (model.layer == 2), 19.5, np.nan),
         drain_conductance=1.0,
     )
-    assert lowest_heads(model, tmp_path, guess)[1, 3] == pytest.approx(10, abs=0.01)
+    assert solved(model, tmp_path, guess)[1, 3, 0] == pytest.approx(10, abs=1e-3)
 
 
 @pytest.mark.xfail(strict=False, raises=Breach, reason="N773: a hollow with a faint doublet runs to its time limit")
 def test_a_hollow_with_a_faint_doublet_is_certified(tmp_path):
     model = wells(plateau([np.s_[3:5]], 4, 6, 8.0), (1, 3, 1, -0.01), (2, 4, 1, 0.01))
     with promised(freewheel.NotCertified):
-        heads = lowest_heads(model, tmp_path, time_limit_s=3)
-    assert heads[1, 3] == pytest.approx(10, abs=1e-3)
+        heads = solved(model, tmp_path, time_limit_s=3)
+    assert heads[1, 3, 0] == pytest.approx(10, abs=1e-3)
 
 
 @pytest.mark.xfail(strict=True, raises=Breach, reason="N774: a fall from a fixed head is taken to hold the level")
