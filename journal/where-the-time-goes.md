@@ -117,7 +117,8 @@ A build with switches found the cause, in one warm night each:
 | **Ties** | 12.9 |
 | Ties, alerts, leaps and the softening of points that creep | 12.0 |
 
-A block with local solves in 0.4% of its columns tied the coarse points that fell short of the parent's values. Under delay they do so for want of a neighbour's news, and a tie keeps them so. Now only a block on hard ground ties any. No test shows this.
+A block with local solves in 0.4% of its columns tied the coarse points that fell short of the parent's values. Under delay they do so for want of a neighbour's news, and a tie keeps them so. Now only a block on hard ground ties any at once. No test shows this.
+Other blocks tie after 100 sweeps, as a safeguard. We added that for [a pond that stalls](bugs/N776-a-faintly-pumped-pond-stalls-in-several-blocks.md), but it did not help there. It has not run at full size, where a night's median block makes about 25 sweeps.
 Alerts are wasteful too: in that build's cold night 4,305 of the 4,320 blocks made local solves, in a fifth of all sweeps.
 
 **So nothing was gained at full size.** The last warm night of the last row:
@@ -140,3 +141,12 @@ Alerts are wasteful too: in that build's cold night 4,305 of the 4,320 blocks ma
 | 7 to 8, for 1.1 | **Sweeps**, at three times their roof, on 69% of the cores | The median block needs 20 of them, at 3.1 a second |
 | 1 to 3 of those | **The slowest machine**, or blocks that were moved off it, or one hard block | At the call the median block was one to two digits ahead of the job |
 | 2.7, for 0.7 | **Storing the result** through the tunnels, beside the tally | 150 to 180 MB/s sent and 390 to 450 written by each machine, with half of the cores computing |
+
+### Real ground at this size
+
+`bench/fleet --model europe --cells 2e9 --period 2`, seed 270110: 2,015,944,426 cells in 3,888 blocks, with 12 million wells. The ground repeats. Writing it took 47 s, and the load 86.
+
+**It was admitted, but does not fit.** Memory peaked at 558 bytes a cell: 26.4 GB on the median machine, and 31.4 on the fullest. The job was set up anew five times in 117 s, four of them for memory, and we stopped it uncertified.
+A block's sweep took about 250 ms, or 480 ns a cell. So memory comes first, with an estimate that counts it, and the kernels' cost by the column next.
+
+The two runs cost 41 and 191 core-hours.

@@ -74,3 +74,18 @@ def test_a_fall_from_a_fixed_head_holds_no_level(tmp_path):
     heads = freewheel.solve(tmp_path, blocks=1, x0=np.full(3, 14.0), time_limit_s=LIMIT).x
     with promised():
         assert heads[2] == pytest.approx(7, abs=1e-3)
+
+
+@pytest.mark.xfail(strict=False, raises=Breach, reason="N775: rain on every column spares a model its survey")
+def test_a_trace_of_rain_fills_a_hollow_to_its_brink(tmp_path):
+    """Timing decides where the hollow stops."""
+    floor = np.tile([0, 0, 0, 20, 0, 0, 0, 0, 30.0], (3, 1))
+    at = dict(layer=[1, 2], y=10 * (np.arange(3) + 0.5), x=10 * (np.arange(9) + 0.5))
+    model = xr.Dataset({"bottom": (("layer", "y", "x"), np.array([0 * floor + 35, floor]))}, at)
+    shore, lake = model.x < 30, (model.x < 10) & (model.layer == 2)
+    model = model.assign(top=50.0, convertible=True, upstream_weighting=True, initial_head=8.0)
+    model = model.assign(k=xr.where(shore, 5000.0, 5.0), recharge=xr.where(shore, 10.0, 1e-17))
+    model = model.assign(fixed_head=xr.where(lake, 5.0, np.nan))
+    levels = [solved(model, tmp_path / str(guess), guess)[1, 5, 1] for guess in (None, 36.0, 40.0, 10.0)]
+    with promised():
+        assert levels == pytest.approx([20] * 4, abs=2e-3)
