@@ -38,7 +38,7 @@ These were seen or read, were not tried further, and have no page:
 - A pond with a surplus of 1e-4 m³ a day stood at 3.4 to 10 m, by the guess. A later hollow can stay filled by a bisection's trial spills.
 - One `drain` after a site was wiped was refused for its former folder while all results were whole.
 - By reading, arrays of zones skip the check of the projection.
-- A bowl with a balanced doublet, under upstream weighting, was refused in 7 runs of 10, where `3ea999a3` certified all. It was not tried again after N771's fix.
+- A bowl with a balanced doublet, under upstream weighting, is refused in 7 runs of 10, where `3ea999a3` certified all. Its water "did not come to rest". N771's fix did not change that.
 - A well that overdraws a capped face by 1.5e-9, which counts as balanced, was certified at 0.05 m in some runs and at 7 m in others.
 - `seal --partial` locks a store that had no seal. The manual's way to undo that is untried.
 - A model in degrees that states no unit takes a night in feet. A lazy `Dataset` of a damaged store is not checked. A GeoTIFF with a compound projection loses it. A root's projection may differ between two sites' copies.
