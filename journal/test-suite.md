@@ -60,3 +60,19 @@ The suite had grown to 3,500 cases on processes: twenty minutes on 32 cores, hou
 | Two or three cores of its own for each process of tests | Not tried. Workers count their threads from it, and clusters of a dozen would share two cores, so every such test would change |
 
 Expected failures are strict by default. Those that are not say so, and are of bugs that show only by chance.
+
+## What tests that run at once share
+
+A run of CI failed where a disk was mounted again after a power cut. Another test had made a mount namespace meanwhile, which kept the dead file system, and so its loop device.
+With such a namespace staged, the test gave the same input/output error. The lab's power cuts already mounted a copy in that case, and the test now uses their code. That led to a search for all else that tests share.
+
+| Shared | Finding |
+| --- | --- |
+| The cores that labs pin their workers to | A lab took the idlest, and of equals the lowest. Under Rust's tests none is idle, and a lab that waits looks idle, so labs piled on the same few. Each now claims its cores |
+| The processor | Lints overlapped the first 90 s of the longest tests with faults, and the forecast's and the aquifers' Rust tests took every core. They now run in the idle class too |
+| Threads | Workers with the same affinity divide its cores between them, so beside other tests each has one thread, and late in a run several. `solve` takes a thread for each block, up to the cores: **a solve in twelve blocks is another computation on 32 cores than on four** |
+| Ports, control groups, folders | Each test claims or draws its own. Four files use fixed loopback addresses, each different ones, so only two runs on one machine collide |
+| Process ids | They are used again within a minute. Whatever signals one that may be dead looks at its command line first |
+
+Cores of its own for each process of tests was weighed again, and left. Eight sets of four would make the run half as long again. Twelve sets of two or three would put a cluster of nine workers and three members of etcd
+on fewer cores than it can borrow now. Either changes the threads of every test, and no failure in CI has been traced to a want of cores.

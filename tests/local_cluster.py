@@ -104,4 +104,6 @@ class LocalCluster:
             yield
         finally:
             for name in names:
-                self.kill(name, signal.SIGCONT)
+                # It may have been killed meanwhile.
+                with contextlib.suppress(ProcessLookupError):
+                    self.kill(name, signal.SIGCONT)

@@ -1,15 +1,13 @@
 """The folder of `cluster up` outlasts a power cut, and has nothing in it that another user put there."""
 
-import fcntl
 import os
 import shutil
-import struct
 import subprocess
 
 import pytest
 
-from lab import wait_until
 from lab.build import program
+from lab.power import mount_again, shut_down
 from local_cluster import LocalCluster
 from operated_cluster import OperatedCluster
 from support import BAD_INPUT, freewheel
@@ -17,7 +15,6 @@ from support import BAD_INPUT, freewheel
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="it takes root to mount a disk, or to be another user")
 
 NOBODY = 65534
-EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
 
 
 def succeeds(*command):
@@ -42,13 +39,10 @@ def test_a_cluster_starts_again_after_a_power_cut_in_its_first_seconds(disk):
         cluster.run("load", "basin:side=24", "--name", "basin").json()
         job = cluster.run("submit", "basin", "--wait").json()["id"]
         pids = [cluster.pid(name) for name in ("worker0", "worker1", "etcd0")]
-        handle = os.open(home, os.O_RDONLY)
-        fcntl.ioctl(handle, EXT4_IOC_SHUTDOWN, struct.pack("I", WITHOUT_FLUSHING))
-        os.close(handle)
+        shut_down(home)
         for pid in pids:
             succeeds("kill", "-9", pid)
-        wait_until(lambda: succeeds("umount", home), "the disk is let go")
-        assert succeeds("mount", "-o", "loop", image, home)
+        mount_again(image, home)
         cluster.run("cluster", "up").json()
         cluster.run("verify", job).json()
 

@@ -12,7 +12,7 @@ import pytest
 
 from lab import Fleet, Lab, Link
 from lab.build import ROOT
-from lab.processor import cgroup_root
+from lab.processor import cgroup_root, claim, deal_cores
 
 
 @pytest.fixture
@@ -70,6 +70,21 @@ def test_a_throttled_machine_gets_at_most_its_share(lab):
     slow.start(["sh", "-c", "while :; do :; done"])
     time.sleep(1)
     assert 0 < slow.cpu_seconds() < 0.25 * (time.monotonic() - start)
+
+
+def test_labs_that_run_at_once_pin_their_workers_to_different_cores(monkeypatch):
+    """The cores are made up, so they all look equally busy, and no other test has claimed them."""
+    first = 8 * (1000 + os.getpid())
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: set(range(first, first + 8)))
+
+    def dealt():
+        return set().union(*deal_cores(Fleet(workers=3))[0].values())
+
+    claims = claim(taken := dealt())
+    assert len(taken) == 3 and dealt().isdisjoint(taken)
+    for each in claims:
+        each.close()
+    assert dealt() == taken
 
 
 @pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])

@@ -183,7 +183,10 @@ def test_a_job_whose_edited_blocks_are_all_lost_resumes_when_its_advice_is_follo
 
 @contextlib.contextmanager
 def one_worker_after_another_fails(cluster):
-    """In turn the coordinator, the worker that clients ask first, and any other: killed, or paused for a second."""
+    """In turn the coordinator, the worker that clients ask first, and any other: killed, or paused for a second.
+
+    Gives an event that is set by the second fault, since quick work could otherwise end while the first is mended.
+    """
 
     def strike():
         dice = random.Random()
@@ -195,17 +198,18 @@ def one_worker_after_another_fails(cluster):
                 return turn
             if turn % 2:
                 with cluster.paused(victim):
+                    has_struck_twice.set()
                     time.sleep(1)
             else:
                 cluster.kill(victim)
                 time.sleep(0.5)
                 cluster.run("cluster", "up").json()
 
-    over = threading.Event()
+    over, has_struck_twice = threading.Event(), threading.Event()
     with ThreadPoolExecutor(1) as thread:
         strikes = thread.submit(strike)
         try:
-            yield
+            yield has_struck_twice
         finally:
             over.set()
     assert strikes.result() >= 2
@@ -219,8 +223,9 @@ def test_every_step_and_scenario_is_right_while_workers_fail(tmp_path):
         model = connected.load("aquifer", a, b, blocks=12)
         start = connected.watch(connected.submit(model))
         before, options = connected.fetch(start), {"cluster": connected, "start": start, "fetch": True, "discard": True}
-        with one_worker_after_another_fails(cluster):
+        with one_worker_after_another_fails(cluster) as has_struck_twice:
             steps = series.steps(model, 0.5, durations, [[{"scale": scale}] for scale in scales], **options)
+            assert has_struck_twice.wait(240)
             leaks = {str(row): [{"unknown": row, "add_diagonal": 9}, {"add": 1}] for row in range(0, 6400, 800)}
             scenarios = series.scenarios(model, leaks, **options)
     for step, duration, scale in zip(steps, durations, scales, strict=True):

@@ -16,7 +16,7 @@ from .janitor import Janitor
 from .links import Traffic
 from .machine import Machine
 from .network import Loopback, Sites, Unavailable, why_no_namespaces
-from .processor import V1, Cgroup, cgroup_root, cores_for_leads, deal_cores
+from .processor import V1, Cgroup, cgroup_root, claim, cores_for_leads, deal_cores
 
 
 class Lab:
@@ -24,7 +24,7 @@ class Lab:
 
     def __init__(self, fleet=Fleet(), keep=None, sites=Sites):
         self.fleet, self.keep, self._sites = fleet, keep, sites
-        self.machines, self.workers = [], []
+        self.machines, self.workers, self._claims = [], [], []
         self._numbers = count(fleet.workers)
         self.shortcomings = []
         """How this lab falls short of its fleet, for lack of privileges."""
@@ -43,6 +43,7 @@ class Lab:
         for part in ("data", "logs"):
             (self.folder / part).mkdir()
         cores_of, self.spare_cores = deal_cores(self.fleet)
+        self._claims = claim(set().union(*cores_of.values()))
         self._lead_cores = [self.spare_cores.pop() for _ in range(cores_for_leads(self.fleet.workers))]
         if reason := why_no_namespaces():
             self._fall_short(f"plain loopback, with no delay, rate limit or partitions ({reason})")
@@ -141,6 +142,8 @@ class Lab:
         finally:
             self._janitor.sweep()
             self._network.close()
+            for each in self._claims:
+                each.close()
 
     def __enter__(self):
         return self

@@ -24,9 +24,7 @@ class MainsLab(Lab):
             if machine.alive:
                 machine.pause()
         for machine in machines:
-            handle = os.open(machine.data, os.O_RDONLY)
-            fcntl.ioctl(handle, EXT4_IOC_SHUTDOWN, struct.pack("I", WITHOUT_FLUSHING))
-            os.close(handle)
+            shut_down(machine.data)
         for machine in machines:
             machine.isolate()
         with ThreadPoolExecutor(len(machines)) as threads:
@@ -38,20 +36,14 @@ class MainsLab(Lab):
 
     def _reboot(self, machine):
         machine.kill()
-        wait_until(lambda: _succeeds("umount", machine.data), f"the disk of {machine} to be let go")
-        # Any mount namespace that was made meanwhile keeps the dead file system, and mounting its file again gives that one.
-        image = self._image(machine)
-        if subprocess.check_output(["losetup", "--associated", image]):
-            subprocess.run(["cp", "--sparse=always", image, copy := image.with_suffix(".copy")], check=True)
-            copy.replace(image)
-        self._mount(machine)
+        mount_again(self._image(machine), machine.data)
 
     def _machine(self, *description):
         machine = super()._machine(*description)
         with self._image(machine).open("w") as image:
             image.truncate(DISK_BYTES)
         subprocess.run(["mkfs.ext4", "-q", "-J", "size=16", "-N", "100000", self._image(machine)], check=True)
-        self._mount(machine)
+        _mount(self._image(machine), machine.data)
         (machine.data / "lost+found").rmdir()
         machine.data.chmod(0o700)
         subprocess.run(["sync", "--file-system", machine.data], check=True)
@@ -60,13 +52,31 @@ class MainsLab(Lab):
     def _image(self, machine):
         return self.folder / f"{machine.name}.img"
 
-    def _mount(self, machine):
-        subprocess.run(["mount", "-o", "loop", self._image(machine), machine.data], check=True)
-
     def close(self):
         for disk in (self.folder / "data").glob("*/"):
             _succeeds("umount", "--lazy", disk)
         super().close()
+
+
+def shut_down(folder):
+    """Stops the ext4 that is mounted there, which loses all that was not synced."""
+    handle = os.open(folder, os.O_RDONLY)
+    fcntl.ioctl(handle, EXT4_IOC_SHUTDOWN, struct.pack("I", WITHOUT_FLUSHING))
+    os.close(handle)
+
+
+def mount_again(image, folder):
+    """As a reboot would, once the processes that used it have been killed."""
+    wait_until(lambda: _succeeds("umount", folder), f"the disk at {folder} to be let go")
+    # Any mount namespace that was made meanwhile keeps the dead file system, and mounting its file again gives that one.
+    if subprocess.check_output(["losetup", "--associated", image]):
+        subprocess.run(["cp", "--sparse=always", image, copy := image.with_suffix(".copy")], check=True)
+        copy.replace(image)
+    _mount(image, folder)
+
+
+def _mount(image, folder):
+    subprocess.run(["mount", "-o", "loop", image, folder], check=True)
 
 
 def _succeeds(*command):

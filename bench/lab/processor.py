@@ -4,9 +4,13 @@ A slow worker gets 1 ms in every 5, as the lockstep rivals' slow ranks do. That 
 shares its core with five others, so it also gets a fifth of their weight.
 """
 
+import collections
 import itertools
 import os
+import re
+import socket
 import time
+import uuid
 from pathlib import Path
 
 from .fleet import SITES
@@ -73,8 +77,19 @@ def deal_cores(fleet):
     return cores_of, cores[len(taken) :] or cores
 
 
+def claim(cores):
+    """Sockets whose names tell other labs that workers are pinned to these cores. They go with their process."""
+    claims = [socket.socket(socket.AF_UNIX) for _ in cores]
+    for each, core in zip(claims, cores):
+        each.bind(f"\0freewheel-core-{core}-{uuid.uuid4().hex}")
+    return claims
+
+
 def _idlest_first(cores):
-    """So that labs that run at once keep out of each other's way."""
+    """So that labs that run at once keep out of each other's way.
+
+    Claims count first: the cores of a lab that is waiting look idle, and on a busy computer all cores look alike.
+    """
 
     def idle_ticks():
         rows = (line.split() for line in Path("/proc/stat").read_text().splitlines()[1:])
@@ -83,4 +98,6 @@ def _idlest_first(cores):
     before = idle_ticks()
     time.sleep(0.05)
     after = idle_ticks()
-    return sorted(cores, key=lambda core: (-min(after.get(core, 0) - before.get(core, 0), 4), core))
+    idle = {core: min(after.get(core, 0) - before.get(core, 0), 4) for core in cores}
+    claims = collections.Counter(map(int, re.findall(rb"@freewheel-core-(\d+)-", Path("/proc/net/unix").read_bytes())))
+    return sorted(cores, key=lambda core: (claims[core], -idle[core], core))
