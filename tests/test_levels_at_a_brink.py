@@ -64,28 +64,52 @@ def test_a_hollow_with_a_faint_doublet_is_certified(tmp_path):
     assert heads[1, 3, 0] == pytest.approx(10, abs=1e-3)
 
 
-@pytest.mark.xfail(strict=True, raises=Breach, reason="N774: a fall from a fixed head is taken to hold the level")
-def test_a_fall_from_a_fixed_head_holds_no_level(tmp_path):
-    """The lake falls into the pocket at 50 m³/d, and the well takes that."""
+def under_an_inflow(folder, inflow, taker, guess):
+    """Two cells get all that a lake, or a river, can give them, and a well or roots take that. Returns the pumped cell's head."""
     columns = (50, 30, 31, 31), (30, 0, np.nan, 9), (30, 0, np.nan, 7)
     cells = np.array([[1, top, bottom, 100, 5, 5, 5, 1, fixed, initial] for top, bottom, fixed, initial in columns])
-    faces = np.array([[0, 1, 2, 100, 5, 5, 0], [1, 2, 0, 10, 5, 5, 0]], float)
-    np.savez(tmp_path / "aquifer.npz", cells=cells, faces=faces, formulation="perched", wells=np.array([[2, -50.0]]))
-    heads = freewheel.solve(tmp_path, blocks=1, x0=np.full(3, 14.0), time_limit_s=LIMIT).x
-    with promised():
-        assert heads[2] == pytest.approx(7, abs=1e-3)
+    tables = dict(faces=[[1, 2, 0, 10, 5, 5, 0]])
+    if inflow == "river":
+        rate, tables["rivers"] = 50, [[1, 21, 50, 20]]
+    else:
+        rate, tables["faces"] = 50, tables["faces"] + [[0, 1, 2, 100, 5, 5, 0]]
+    tables |= dict(wells=[[2, -rate]]) if taker == "well" else dict(evapotranspiration=[[2, 2, rate / 100, 1]])
+    tables = {name: np.array(it, float) for name, it in tables.items()}
+    np.savez(folder / "aquifer.npz", cells=cells, formulation="perched" if inflow == "fall" else "standard", **tables)
+    return freewheel.solve(folder, blocks=1, x0=np.full(3, guess), time_limit_s=LIMIT).x[2]
 
 
-@pytest.mark.xfail(strict=False, raises=Breach, reason="N775: rain on every column spares a model its survey")
-def test_a_trace_of_rain_fills_a_hollow_to_its_brink(tmp_path):
-    """Timing decides where the hollow stops."""
+@pytest.mark.parametrize("taker", ["well", "roots"])
+@pytest.mark.parametrize("inflow", ["fall", "river"])
+def test_a_fall_from_a_fixed_head_holds_no_level(tmp_path, inflow, taker):
+    levels = [under_an_inflow(tmp_path, inflow, taker, guess) for guess in (3.0, 14.0, 45.0)]
+    assert levels == pytest.approx([7] * 3, abs=1e-3)
+
+
+@pytest.mark.parametrize("rain", [1e-11, 1e-17])
+def test_a_trace_of_rain_fills_a_hollow_to_its_brink(tmp_path, rain):
     floor = np.tile([0, 0, 0, 20, 0, 0, 0, 0, 30.0], (3, 1))
     at = dict(layer=[1, 2], y=10 * (np.arange(3) + 0.5), x=10 * (np.arange(9) + 0.5))
     model = xr.Dataset({"bottom": (("layer", "y", "x"), np.array([0 * floor + 35, floor]))}, at)
     shore, lake = model.x < 30, (model.x < 10) & (model.layer == 2)
     model = model.assign(top=50.0, convertible=True, upstream_weighting=True, initial_head=8.0)
-    model = model.assign(k=xr.where(shore, 5000.0, 5.0), recharge=xr.where(shore, 10.0, 1e-17))
+    model = model.assign(k=xr.where(shore, 5000.0, 5.0), recharge=xr.where(shore, 10.0, rain))
     model = model.assign(fixed_head=xr.where(lake, 5.0, np.nan))
     levels = [solved(model, tmp_path / str(guess), guess)[1, 5, 1] for guess in (None, 36.0, 40.0, 10.0)]
-    with promised():
-        assert levels == pytest.approx([20] * 4, abs=2e-3)
+    assert levels == pytest.approx([20] * 4, abs=2e-3)
+
+
+@pytest.mark.parametrize("more", [-1.5e-9, 0, 1.5e-9])
+@pytest.mark.parametrize("floor", [[30, 0, 0], [30, 30, 0, 0, 0]])
+def test_a_well_that_all_but_matches_what_falls_over_a_cliff_is_balanced(tmp_path, floor, more):
+    """The last face is capped, whether or not the water under it is over its sill."""
+    at = dict(layer=[1], y=[5.0], x=10 * (np.arange(len(floor)) + 0.5))
+    model = xr.Dataset({"bottom": (("layer", "y", "x"), np.array([[floor]], float)), "dy": ("y", [10.0])}, at)
+    model = model.assign(top=50.0, k=5.0, convertible=True, initial_head=3.0)
+    model = model.assign(fixed_head=xr.where(model.x < 10, 31.0, np.nan))
+    drained = model.assign(general_head=xr.where(model.x == model.x[-1], 0.5, np.nan), general_head_conductance=100.0)
+    store = write(drained, tmp_path / "drained.zarr")
+    rate = 100 * (freewheel.solve(store, blocks=1, rtol=1e-11, time_limit_s=LIMIT).x[-1] - 0.5)
+    model = wells(model, (0, len(floor) - 1, 1, -rate * (1 + more)))
+    levels = [solved(model, tmp_path / str(guess), guess)[0, -1, 0] for guess in (None, 0.04, 2.0, 40.0)]
+    assert levels == pytest.approx([3] * 4, abs=1e-3)

@@ -6,6 +6,7 @@ use freewheel_model::{
 };
 
 use crate::{
+    Levels,
     equilibrated::largest_entry,
     sums::{Batch, Row, Sums, raise},
 };
@@ -52,6 +53,7 @@ impl<'a> Rows<'a> {
             }
         }
         batch.empty_into(&mut sums);
+        Levels::end_block(&mut sums);
         if sums.worst_residual != 0.0 {
             sums.worst_row = self.patch.ids.at(sums.worst_row as usize);
         }

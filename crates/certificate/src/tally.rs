@@ -90,7 +90,8 @@ impl Tally {
         // The islands of a linear aquifer are pinned where they belong.
         let levels =
             if layout.nonlinear.is_some() { self.islands.bearing_on(self.sums.levels) } else { self.sums.levels };
-        let levels = Levels { has_free_island: levels.has_free_island || parts.hangs_under_rivers, ..levels };
+        let levels = levels.at_the_usual_tolerance(&residual);
+        let levels = Levels { has_free_island: levels.has_free_island || parts.hangs_under_its_inflows, ..levels };
         let levels =
             Levels { has_unmarked_island: parts.furthest_loose.is_some() && self.islands.is_empty(), ..levels };
         if let Some(flows) = &mut residual.outer_flows {

@@ -2,11 +2,13 @@
 //!
 //! Each row has the very residual and bound that [`Rows`] gives it. Only the order in which rows are summed differs.
 
+use std::convert::identity;
+
 use freewheel_groundwater::{
     Tile,
     tile::{
         Withdrawals,
-        balances::{ABOVE, BATCH, Balances, Batched, Heads, OWN},
+        balances::{ABOVE, BATCH, Balances, Batched, Heads, Losses, OWN},
     },
 };
 use freewheel_model::{Patch, groundwater::FREEBOARD, kind::Rounded};
@@ -16,7 +18,7 @@ use crate::{
     Equations, Levels,
     flows::{FlowRows, FlowSums},
     rows::{Rows, linear_rounding},
-    sums::{self, Sums, raise},
+    sums::{self, Sums, lower, raise, reduce},
 };
 
 #[derive(Clone, Copy)]
@@ -57,6 +59,7 @@ impl Tiled<'_> {
                 let failing = terms.falls_short.iter().zip(&batch.has_terms).take(batch.len);
                 sums.failing_cells +=
                     failing.map(|(&falls_short, &has_terms)| u64::from(falls_short & has_terms)).sum::<u64>();
+                sums.levels.include_supply(least_rain(batch, terms));
             }
             let [may_trickle, is_doubtful] = doubts(batch, sums.levels);
             if is_doubtful[..batch.len].contains(&true) {
@@ -74,6 +77,7 @@ impl Tiled<'_> {
                 }
             }
         });
+        Levels::end_block(&mut sums);
         (sums, Some(flows))
     }
 
@@ -112,6 +116,17 @@ fn residuals(batch: &Balances, underflow: f64) -> [Batched<f64>; 6] {
     [rhs, batch.heads[OWN], batch.entries[OWN], largest, residuals, roundings]
 }
 
+/// Of the wet cells with terms that are at the top of their columns and have any. What else a cell trades counts too, as its storage does.
+#[multiversion(targets("x86_64+avx2"))]
+fn least_rain(batch: &Balances, terms: &Losses) -> f64 {
+    let mut rains = [0.0; BATCH];
+    for (at, rain) in rains.iter_mut().enumerate() {
+        let is_fed = batch.has_terms[at] & (batch.rhs[at] > 0.0) & terms.is_wet[at] & (batch.entries[ABOVE][at] == 0.0);
+        *rain = if is_fed { batch.rhs[at] + terms.outer_loss[at].value().abs() } else { f64::INFINITY };
+    }
+    reduce(&rains[..batch.len], f64::INFINITY, identity, lower)
+}
+
 /// Which rows may be at rest, and which must be read one by one, for that or for what they may show of free levels.
 #[multiversion(targets("x86_64+avx2"))]
 fn doubts(batch: &Balances, levels: Levels) -> [Batched<bool>; 2] {
@@ -123,7 +138,8 @@ fn doubts(batch: &Balances, levels: Levels) -> [Batched<bool>; 2] {
     }
     if let Some(terms) = &batch.terms {
         for at in 0..BATCH {
-            let is_fed = (batch.rhs[at] > 0.0) & terms.is_wet[at];
+            let may_be_first_closed = terms.has_closed_side & !levels.has_closed_face & !terms.is_awash[at];
+            let is_fed = (batch.rhs[at] > 0.0) & terms.is_wet[at] & !may_be_first_closed;
             let says_nothing = is_known | is_fed | terms.is_awash[at] & (levels.has_unfed_cell | has_face(ABOVE, at));
             may_trickle[at] = batch.has_terms[at] & (batch.rhs[at] == 0.0) & terms.may_be_at_rest[at];
             is_doubtful[at] =

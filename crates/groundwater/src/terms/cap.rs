@@ -12,7 +12,7 @@ const MOST_STEPS: usize = 200;
 impl Term {
     /// A quick test, which clears nearly all faces: the peak never lies above half the way from the bottom to the higher head.
     #[inline(always)]
-    pub(crate) fn may_be_capped(self, own: Extent, head: f64, other: f64) -> bool {
+    pub fn may_be_capped(self, own: Extent, head: f64, other: f64) -> bool {
         let Self::Face { extent, .. } = self else { return false };
         let is_steep = |from: f64, cell: Extent, to: f64| {
             (from > cell.bottom) & (to - cell.bottom < cell.thickness) & (to - cell.bottom < from - to)

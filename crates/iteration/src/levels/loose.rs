@@ -11,7 +11,7 @@ use freewheel_model::{Patch, groundwater::Ties, inspection::Forest};
 use super::{
     NEAR, SUBMERGED,
     cells::{Cell, Cells},
-    exact::{Body, Excerpt, Flow},
+    exact::{Body, Excerpt, Flow, INFLOW},
     laws::{Law, Link},
     marks::{Marks, UNMARKED},
 };
@@ -69,11 +69,11 @@ impl Loose {
             for mark in [RISING, FALLING] {
                 let hold: f64 =
                     real().map(|it| it.law.response([head, it.beyond], 0, cells.moves(mark == RISING))).sum();
-                this.marks.lower(mark, point as u32, as_mark(hold.min(cells.survey.scales.noise)));
+                this.marks.lower(mark, point as u32, as_mark(hold.min(most_doubt(cells))));
             }
             let is_given = |it: &Link| it.law.loss(head, it.beyond)[0] < 0.0;
             let ties = Ties::of(equation, rhs);
-            if ties.is_stirred || real().any(is_given) {
+            if ties.is_stirred() || real().any(is_given) {
                 this.marks.lower(FED, point as u32, 0.0);
             }
             let outlet = |it: &Link| match it.law {
@@ -85,7 +85,8 @@ impl Loose {
             this.pumped.extend(cell.is_pumped().then_some(point as u32));
             let loss: f64 = links.iter().map(|it| it.law.loss(head, it.beyond)[0]).sum();
             let rounding = f64::EPSILON * cell.conductance * (head.abs() + cells.survey.scales.metre);
-            this.residuals.push((rhs - loss).abs() + rounding);
+            // The exact solve takes a well that so nearly matches its inflow to be balanced. So the difference must not pin it.
+            this.residuals.push((rhs - loss).abs() + rounding + 2.0 * INFLOW / MARGIN * cell.pumping());
             // Evapotranspiration may reach under a dry cell, and pump the water there.
             let feet = links.iter().filter(|it| matches!(it.law, Law::Ramp { .. })).map(|it| it.law.level());
             this.depths.push((head - feet.fold(ties.bottom, f64::min)) / cells.survey.scales.metre);
@@ -123,7 +124,7 @@ impl Loose {
 
     /// What seems to flow through the narrowest place on a way out may be only the sum of the residuals behind it. The cells there have the same hold.
     fn spread_doubts(&mut self, patch: &Patch, cells: &Cells, is_new: bool) {
-        let (depths, noise, mut rows) = (&self.depths, cells.survey.scales.noise, patch.cursor());
+        let (depths, noise, mut rows) = (&self.depths, most_doubt(cells), patch.cursor());
         if is_new {
             let holds = Vec::from_iter(self.marks.values.iter().zip(depths).map(|(it, &depth)| hold(it, depth)));
             let (weak, mut forest) = (|| (0..holds.len()).filter(|&it| holds[it] < noise), Forest::new(holds.len()));
@@ -232,6 +233,11 @@ fn may_run(cells: &Cells, law: Law, mut heads: [f64; 2], end: usize) -> bool {
     let is_submerged = heads[0].min(heads[1]) - law.sill() > SUBMERGED * metre;
     heads[end] += NEAR * metre;
     is_submerged || law.loss(heads[0], heads[1])[0] * [1.0, -1.0][end] > 0.0
+}
+
+/// No flow that is larger is in doubt.
+fn most_doubt(cells: &Cells) -> f64 {
+    cells.survey.scales.noise.max(cells.survey.scales.faint)
 }
 
 fn as_mark(hold: f64) -> f64 {

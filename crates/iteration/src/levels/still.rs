@@ -86,7 +86,7 @@ impl Still {
             let equation = rows.at(point);
             let ties = Ties::of(equation, cells.rhs[point]);
             let rest = cells.initial_head(patch, point).map_or(UNMARKED, |head| head.max(ties.bottom)).min(ties.outlet);
-            let (mut brink, mut reach) = (ties.outlet, if ties.is_stirred { REACHED } else { UNMARKED });
+            let (mut brink, mut reach) = (ties.outlet, if ties.is_stirred() { REACHED } else { UNMARKED });
             for term in terms(equation) {
                 if let Term::Upstream { beyond: beyond @ Beyond::Fixed(head), extent, .. } = term {
                     brink = brink.min(head.max(ties.bottom));

@@ -16,12 +16,10 @@ const ROUNDING: f64 = 16.0 * f64::EPSILON;
 /// A cell's ties to everything but other free cells. None depends on any head.
 #[derive(Clone, Copy, Debug)]
 pub struct Ties {
-    /// Water is put into it, or is taken out whatever its head.
-    pub is_stirred: bool,
-    /// Something gives it water as it falls and takes water as it rises, as a general head or storage does.
+    /// The most water that is put into it, or is taken out whatever its head. A general head or storage has no limit.
+    pub supply: f64,
+    /// At some head, something gives it water as it falls and takes water as it rises.
     pub is_held: bool,
-    /// That is so only above this head, since a river leaks no more once the water is under its bed.
-    pub held_above: f64,
     /// The lowest head above which something takes water from it.
     pub outlet: f64,
     /// It is dry at this head.
@@ -37,9 +35,19 @@ impl Ties {
         if sum.abs() > ROUNDING * entries.iter().map(|it| it.abs()).sum::<f64>() { sum } else { 0.0 }
     }
 
+    /// The most that a face to a fixed head can give a cell. No more comes once the cell is empty.
+    pub fn over_a_ledge(term: Term, own: Extent) -> f64 {
+        if own.bottom.is_finite() { (-term.outer_loss(own, own.bottom).value()).max(0.0) } else { f64::INFINITY }
+    }
+
+    pub fn is_stirred(&self) -> bool {
+        self.supply > 0.0
+    }
+
     pub fn of(Equation { entries, nonlinear, .. }: Equation, rhs: f64) -> Self {
         let (mut source, mut has_boundary, mut stores, mut outlet) = (rhs, false, false, f64::INFINITY);
-        let (mut lowest_bed, mut lifts) = (f64::INFINITY, false);
+        // A river gives no more once the water is under its bed, nor a fixed head once it is under a lip or a cliff. There they are as rain.
+        let (mut most_leaked, mut lifts) = (0.0, false);
         let extent = nonlinear.and_then(|(_, row)| Extent::of(row)).unwrap_or(Extent::new(BOTTOMLESS, 1.0));
         if nonlinear.is_none() {
             has_boundary = Self::leak(entries) > 0.0;
@@ -51,7 +59,9 @@ impl Ties {
                 | Term::Evapotranspiration { rate: 0.0, .. }
                 | Term::Store { elastic: 0.0, pores: 0.0, .. } => {}
                 Term::Boundary { stage, floor, .. } if floor >= stage => outlet = outlet.min(stage),
-                Term::Boundary { floor, .. } if floor > BOTTOMLESS => lowest_bed = lowest_bed.min(floor),
+                Term::Boundary { floor, .. } if floor > BOTTOMLESS => {
+                    (most_leaked, outlet) = (most_leaked + term.most_given(), outlet.min(floor));
+                }
                 Term::Boundary { .. } => has_boundary = true,
                 // Under `PERCHED` a confined cell lifts water at any head, so nothing near it need be level. But it holds no level.
                 Term::Fall { beyond, fall: Fall { upper: Upper::Confined { .. }, .. }, .. } => {
@@ -64,18 +74,22 @@ impl Ties {
                 }
                 _ => {
                     if let Some((Beyond::Fixed(head), sill)) = sill_of(term, extent.bottom) {
-                        (has_boundary, outlet) = (has_boundary || head > sill, outlet.min(sill));
+                        outlet = outlet.min(sill);
+                        let is_a_ledge = extent.bottom.is_finite() && sill > extent.bottom;
+                        if head > sill && is_a_ledge && !matches!(term, Term::Upstream { .. }) {
+                            most_leaked += Self::over_a_ledge(term, extent);
+                        } else {
+                            has_boundary |= head > sill;
+                        }
                     }
                 }
             }
         }
-        let held_above = if has_boundary || stores { BOTTOMLESS } else { lowest_bed };
-        let has_boundary = has_boundary || lifts || lowest_bed < f64::INFINITY;
+        let is_endless = has_boundary || lifts || stores && source != 0.0;
         Self {
-            held_above,
-            is_stirred: has_boundary || source != 0.0,
-            is_held: has_boundary || stores,
-            outlet: if has_boundary || source < 0.0 { BOTTOMLESS } else { outlet },
+            supply: if is_endless { f64::INFINITY } else { source.abs() + most_leaked },
+            is_held: has_boundary || lifts || stores || most_leaked > 0.0,
+            outlet: if has_boundary || lifts || source < 0.0 { BOTTOMLESS } else { outlet },
             bottom: extent.bottom,
             least_for_wells: extent.bottom + NEARLY_DRY * extent.thickness,
         }

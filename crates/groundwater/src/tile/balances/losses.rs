@@ -77,6 +77,7 @@ impl<'a> Ledger<'a> {
             Some(table) => self.read_sides(table, cells, batch, &mut losses.is_awash),
             None => (*self.own, self.follows_table) = (Cells::CONFINED, [[false; BATCH]; 7]),
         }
+        losses.has_closed_side = losses.is_awash[..batch.len].contains(&false);
         let (own, sums) = (&*self.own, &mut *self.sums);
         let mut has_fixed_face = [false; BATCH];
         cells.for_each_listed(tile, &tile.fixed_faces.cell, |at, _| has_fixed_face[at] = true);
@@ -188,10 +189,11 @@ fn survey(
         let (here, there, head, other) = (own.at(at), side.beyond.at(at), heads[at], others[at]);
         let follows = ((here.bottom > CONFINED) | (there.bottom > CONFINED)) & (entries[at] != 0.0);
         let is_clear = |head: f64, cell: Extent| (head > cell.bottom + freeboard) & !cell.is_sealed(head);
-        is_awash[at] &=
-            !follows | is_clear(head, here) & is_clear(other, here) & is_clear(head, there) & is_clear(other, there);
+        let are_clear = is_clear(head, here) & is_clear(other, here) & is_clear(head, there) & is_clear(other, there);
+        let may_be_capped = side.face(at, 0.0).may_be_capped(here, head, other);
+        is_awash[at] &= !follows | are_clear & !may_be_capped;
         follows_table[at] = follows;
-        is_unusual[at] = follows & ((side.wall[at] != 0.0) | side.face(at, 0.0).may_be_capped(here, head, other));
+        is_unusual[at] = follows & ((side.wall[at] != 0.0) | may_be_capped);
     }
     is_unusual
 }

@@ -44,8 +44,10 @@ pub struct Losses {
     pub may_be_at_rest: Batched<bool>,
     /// Its head is not under its bottom.
     pub is_wet: Batched<bool>,
-    /// It has no support, and on both sides of each of its faces the water is clear of the sill.
+    /// It has no support, and on both sides of each of its faces the water is clear of the sill, and too deep for a cap.
     pub is_awash: Batched<bool>,
+    /// At some face between two cells of the layer, it is not.
+    pub has_closed_side: bool,
 }
 
 /// The unknowns of a block, by point.
@@ -79,6 +81,7 @@ impl Losses {
             may_be_at_rest: noes,
             is_wet: noes,
             is_awash: noes,
+            has_closed_side: false,
         })
     }
 }

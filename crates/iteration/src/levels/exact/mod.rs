@@ -23,7 +23,7 @@ use super::{Round, Survey, laws::Law, loose::Chosen};
 /// Sources that cancel to this part of their sizes are balanced: the rest may be rounding.
 const ROUNDING: f64 = 1e-14;
 /// The same for water that comes from outside the network, which is known only as well as the heads there.
-const INFLOW: f64 = 1e-7;
+pub(super) const INFLOW: f64 = 1e-7;
 /// The trace in a cell with neither, as the head in metres that would drive it through the cell's faces.
 const LEAST_TRACE: f64 = 1e-20;
 /// The traces are pulls towards levels at least this many metres away.
