@@ -391,7 +391,6 @@ def test_a_python_model_outlives_the_twin_that_it_was_loaded_as(tmp_path):
             client.submit(model)
 
 
-@pytest.mark.xfail(reason="N823: only the coordinator's memory holds the deletion", raises=Breach)
 def test_a_deleted_twin_stays_deleted_under_a_new_coordinator(tmp_path, monkeypatch):
     def models():
         return {model["id"] for model in cluster.run("models").json()}

@@ -10,6 +10,6 @@ Tests: `crates/simulator/src/story/scenes/expiry.rs::a_model_does_not_move_back_
 
 **Cause.** The deletion gave the name back to the twin that lacks the site. Beside the first twin, that looked like a model which had yet to move back.
 
-**Fix.** The coordinator notes which model gets its name back by a deletion, and does not move that one back. It notes this in memory only: see [N823](N823-a-new-coordinator-remakes-a-deleted-twin.md).
+**Fix.** The coordinator notes which model gets its name back by a deletion, and does not move that one back. At first it noted this in memory only: see [N823](N823-a-new-coordinator-remakes-a-deleted-twin.md).
 
 **Cost.** Such a model needs `rebalance` to get its share at the site.

@@ -144,6 +144,9 @@ pub struct ModelRecord {
     /// Whether it was made from the stored rows of a model that formats 2 to 4 assembled.
     #[serde(default)]
     pub is_from_early_rows: bool,
+    /// It got its name back when a later twin was deleted. To return to a site that it has left would undo that deletion.
+    #[serde(default)]
+    pub stays: bool,
 }
 
 impl ModelRecord {

@@ -178,6 +178,7 @@ impl Coordinator {
                 has_tiles: true,
                 has_flows: true,
                 is_from_early_rows: false,
+                stays: false,
             };
             // The twin of a layered model is assembled anew, and any other is copied.
             let catalog = &self.ledger.wanted;

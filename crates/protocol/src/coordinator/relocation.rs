@@ -120,7 +120,7 @@ impl Coordinator {
         Some(())
     }
 
-    /// Whether two models differ only in where their blocks are, or in which build assembled them.
+    /// Whether two models differ at most in where their blocks are, or in which build assembled them.
     /// The same data under another name is somebody else's.
     pub(super) fn are_twins(&self, one: ModelId, other: ModelId) -> bool {
         let Catalog { models, layouts, .. } = &self.ledger.wanted;
@@ -131,8 +131,10 @@ impl Coordinator {
         let is_renewed = older.is_outdated(was)
             && !newer.is_outdated(is)
             && (&older.name, &older.gallery) == (&newer.name, &newer.gallery);
-        (is_renewed && is == was)
-            || is.is_relocation_of(was) && (is_renewed || has_same_bytes && older.is_akin_to(newer))
+        // A model that has moved several times may be back where an earlier twin is.
+        older.id != newer.id
+            && (is == was || is.is_relocation_of(was))
+            && (is_renewed || has_same_bytes && older.is_akin_to(newer))
     }
 
     /// The loaded models that have passed their name on to this one.
@@ -178,7 +180,9 @@ impl Coordinator {
         let Catalog { models, layouts, .. } = &self.ledger.wanted;
         let (model, layout) = (&models[&job.model], &layouts[&job.model]);
         (model.is_outdated(layout) && !job.missing_blocks.is_empty()).then_some(())?;
-        let suits = |&twin: &ModelId| self.are_twins(twin, model.id) && layouts[&twin] == *layout;
+        let suits = |&twin: &ModelId| {
+            self.are_twins(twin, model.id) && layouts[&twin] == *layout && !models[&twin].is_outdated(layout)
+        };
         models.keys().rev().copied().find(suits).filter(|_| !sites.missing(layout, &[model.rows.id]).is_empty())
     }
 

@@ -11,6 +11,7 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
@@ -47,8 +48,6 @@ pub(super) struct Rescues {
     /// The models on which a submission has been refused, and when that last was for want of a twin.
     asked_for: BTreeMap<ModelId, Time>,
     efforts: BTreeMap<Rescued, Effort>,
-    /// The models that got their name back when a later twin was deleted. To let them return would undo that deletion.
-    staying: BTreeSet<ModelId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -203,8 +202,9 @@ impl Coordinator {
     /// Called once a loaded model has been deleted.
     pub(super) fn forgo_return(&mut self, deleted: &ModelRecord) {
         let heir = self.newest_model_called(&deleted.name).map(|it| it.id).filter(|&heir| heir < deleted.id);
-        self.rescues.staying.retain(|model| self.ledger.wanted.models.contains_key(model));
-        self.rescues.staying.extend(heir);
+        if let Some(heir) = heir.and_then(|heir| self.ledger.edit().models.get_mut(&heir)) {
+            Arc::make_mut(heir).stays = true;
+        }
     }
 
     fn able_to_return(&self, sites: &Sites) -> BTreeSet<Rescued> {
@@ -212,7 +212,7 @@ impl Coordinator {
         for model in self.ledger.wanted.models.values().rev().filter(|model| model.derivation.is_none()) {
             let newest = *newest_called.entry(&model.name).or_insert(model.id);
             let is_back = |site: &Site| site.well_for / WAITS_BEFORE_A_RETURN >= self.wait_before_moving(newest, sites);
-            let may_return = newest != model.id && !self.rescues.staying.contains(&newest);
+            let may_return = newest != model.id && !self.ledger.wanted.models[&newest].stays;
             if may_return && self.sites_left(model.id, newest, sites).any(is_back) {
                 returns.insert(Rescued::Return(newest));
             }

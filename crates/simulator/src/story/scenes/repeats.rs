@@ -6,7 +6,7 @@ use freewheel_model::Hash;
 use freewheel_protocol::{JobSpec, ProblemId, Refusal, Reply, Request, Rhs};
 
 use super::{order, play, problem, see_certified};
-use crate::{Node, world::Death};
+use crate::{Node, Problem, world::Death};
 
 #[test]
 fn a_repeat_is_known_by_its_problem_or_else_by_its_bytes() {
@@ -40,6 +40,23 @@ fn a_repeat_is_known_by_its_problem_or_else_by_its_bytes() {
                 Err(Refusal::Conflict(_)) if !is_found => {}
                 answer => panic!("{rhs:?} for {asked:?}: {answer:?}"),
             }
+        }
+        Ok(())
+    });
+}
+
+#[test] // N824
+fn a_repeat_finds_its_job_when_the_model_has_come_back_to_where_that_ran() {
+    play(0..1, &[2, 2], async |simulation, client, _| {
+        let (cube, shares) = (problem(simulation, "cube:side=4,seed=1", 4), simulation.world().fleet.shares());
+        let (mut model, mut first) = (client.load(&cube).await?, None);
+        for sites in [1, 2, 1, 2] {
+            let layout = cube.layout.reshared(&shares[..sites]).expect("these are shares");
+            let problem = Rc::new(Problem { layout: layout.into(), ..Problem::clone(&cube) });
+            model = client.try_to_load_as(&problem, None, Some(model)).await?.expect("nothing is wrong");
+            let job = client.submit(model, &Rc::new(order("night", &problem))).await?;
+            let job = see_certified(client, job).await?.id;
+            assert_eq!(job, *first.get_or_insert(job));
         }
         Ok(())
     });
