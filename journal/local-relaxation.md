@@ -5,6 +5,7 @@ Without its worst 1% of columns, one block's residual was 1,500 times smaller at
 
 **What was built.** After each cycle a frame takes the worst 0.5% of its columns, widens them by three, and solves there by conjugate gradients with all else held. It sends no message. A cold start leaves it out for four sweeps.
 A block that has nonlinear local solves leaves it out too, since those do the same work with true derivatives.
+The columns that have just crossed a switch are held ([N890](bugs/N890-local-relaxation-swings-a-failing-well.md)).
 
 By `rehearse --blocks 6 --workers 3 --prices-ms 100 5 17`, to where a snapshot passes. Sweeps repeat exactly. A sweep's processor time is from a crowded machine, and scatters by a tenth.
 

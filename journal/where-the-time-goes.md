@@ -118,7 +118,7 @@ A build with switches found the cause, in one warm night each:
 | Ties, alerts, leaps and the softening of points that creep | 12.0 |
 
 A block with local solves in 0.4% of its columns tied the coarse points that fell short of the parent's values. Under delay they do so for want of a neighbour's news, and a tie keeps them so. Now only a block on hard ground ties any at once. No test shows this.
-Other blocks tie after 100 sweeps, as a safeguard. We added that for [a pond that stalls](bugs/N776-a-faintly-pumped-pond-stalls-in-several-blocks.md), but it did not help there. It has not run at full size, where a night's median block makes about 25 sweeps.
+For a while other blocks tied after 100 sweeps, as a safeguard. We added that for [a pond that stalls](bugs/N776-a-faintly-pumped-pond-stalls-in-several-blocks.md), but it did not help there. Nor did ties help with [N890](bugs/N890-local-relaxation-swings-a-failing-well.md), so it is gone.
 Alerts are wasteful too: in that build's cold night 4,305 of the 4,320 blocks made local solves, in a fifth of all sweeps.
 
 **So nothing was gained at full size.** The last warm night of the last row:

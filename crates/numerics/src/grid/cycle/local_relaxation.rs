@@ -38,12 +38,21 @@ struct Region<const N: usize> {
 
 impl<const N: usize> Finest<N> {
     /// Keeps the residual and its restrictions true. Takes the residual's norm on the tile, and returns what its square has lost.
-    pub fn relax_locally(&self, x: &mut [[f64; N]], r: &mut [Column<N>], restricted: Restricted<N>, norm: f32) -> f64 {
-        let seeds = if norm.is_normal() { worst(self, r, norm) } else { Vec::new() };
+    /// The `held` columns, which are in order, stay as they are.
+    pub fn relax_locally(
+        &self,
+        x: &mut [[f64; N]],
+        r: &mut [Column<N>],
+        restricted: Restricted<N>,
+        norm: f32,
+        held: &[u32],
+    ) -> f64 {
+        let mut seeds = if norm.is_normal() { worst(self, r, norm) } else { Vec::new() };
+        seeds.retain(|i| held.binary_search(i).is_err());
         if seeds.is_empty() {
             return 0.0;
         }
-        let region = self.region(seeds);
+        let region = self.region(seeds, held);
         let z = solve(&region, r);
         // Where each column whose residual will change has its present one, counting from 1.
         let (mut numbers, mut touched, mut before) = (vec![0; self.runs.len() + 1], Vec::new(), vec![Column::ZERO]);
@@ -66,9 +75,9 @@ impl<const N: usize> Finest<N> {
         lost.iter().sum()
     }
 
-    fn region(&self, seeds: Vec<u32>) -> Region<N> {
+    fn region(&self, seeds: Vec<u32>, held: &[u32]) -> Region<N> {
         let mut numbers = vec![OUTSIDE; self.runs.len() + 1];
-        seeds.iter().for_each(|&i| numbers[i as usize] = 0);
+        seeds.iter().chain(held).for_each(|&i| numbers[i as usize] = 0);
         let (mut queue, mut found) = (seeds, [Vec::new(), Vec::new()]);
         for distance in (0..=MARGIN).rev() {
             for i in std::mem::take(&mut queue) {

@@ -6,15 +6,13 @@
 //!
 //! So the owner reports more ground at such a point. The tier above then passes on the owner's own value, and the true fixed point stays as it is.
 //!
-//! Only a block on hard ground ties any at once. Elsewhere a point that falls short is mostly waiting for a neighbour's news, and a tie
-//! slows it further (journal/where-the-time-goes.md). So such a block waits until a job that does not stall would be over.
+//! Only a block on hard ground ties any. Elsewhere a point that falls short is mostly waiting for a neighbour's news, and a tie
+//! slows it further (journal/where-the-time-goes.md).
 
 /// A move is refused if the point has gone no more than this part of what it falls short by...
 const REFUSED: f64 = 0.1;
 /// ...and it is tied after so many refusals running. Ties that came by chance would pin the smooth errors everywhere.
 const REFUSALS: u8 = 2;
-/// Off hard ground, nothing is tied in a job's first so many sweeps.
-const PATIENT_SWEEPS: u32 = 100;
 /// A tie is so many times a point's links. Each other sweep halves it, until it is under the least.
 const TIE: f32 = 10.0;
 const LEAST_TIE: f32 = 1e-3;
@@ -23,17 +21,11 @@ const LEAST_TIE: f32 = 1e-3;
 pub(super) struct Refusals {
     /// For each coarse point: its refusals running, and its tie. Empty until the first sweep.
     of_points: Vec<(u8, f32)>,
-    sweeps: u32,
 }
 
 impl Refusals {
-    pub fn is_out_of_patience(&self) -> bool {
-        self.sweeps >= PATIENT_SWEEPS
-    }
-
     /// A sweep was asked to take the coarse values from the first of these to the second, and has left them at the third.
     pub fn note_sweep(&mut self, [before, wanted, after]: [&[f64]; 3], may_refuse: bool) {
-        self.sweeps = self.sweeps.saturating_add(1);
         self.of_points.resize(before.len(), (0, 0.0));
         for (point, (refusals, tie)) in self.of_points.iter_mut().enumerate() {
             let (moved, short) = (after[point] - before[point], wanted[point] - after[point]);
