@@ -68,6 +68,8 @@ impl<V: Copy + PartialEq> Strategy<V> {
         if self.stage.method.restarts_after_a_loss() {
             self.news.push("went back to the best stored vector, since a fault had spoilt the live one".into());
             self.restart(false)
+        } else if let Some(own) = self.stage.polishes.filter(|_| self.stage.aim.is_witness()) {
+            self.change_method(own, false)
         } else {
             self.condemn(|it| it.step_down("does not suit this system"))
         }

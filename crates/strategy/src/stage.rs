@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 pub struct Stage<V> {
     pub aim: Aim<V>,
     pub method: Method,
-    /// The job's own method, while Gauss-Seidel only puts the worst rows of its vector right.
+    /// The job's own method, while Gauss-Seidel only puts the worst rows of its vector right, or the tiers seek its witness.
     pub polishes: Option<Method>,
     /// How often the tiers have run away in this job. Each time halves their steps from then on.
     pub halvings: u8,

@@ -26,6 +26,8 @@ pub struct Strategy<V> {
     pub(crate) tolerance: Tolerance,
     /// The methods to try, in order: the usual ones, or the one that the user chose.
     pub(crate) ladder: Vec<Method>,
+    /// The tiers that may take over a witness from a job that names plain relaxation, until they have been tried.
+    pub(crate) tiers_for_witness: Option<Method>,
     pub(crate) findings: Findings<V>,
 
     pub(crate) stage: Stage<V>,
@@ -54,7 +56,9 @@ impl<V: Copy + PartialEq> Strategy<V> {
         stage: Stage<V>,
     ) -> Self {
         let ladder = chosen.map_or_else(|| Method::ladder(&layout), |method| vec![method]);
+        let usual = (chosen == Some(Method::Plain)).then(|| Method::ladder(&layout)[0]);
         Self {
+            tiers_for_witness: usual.filter(|method| method.lets_blocks_rest() && layout.nonlinear.is_none()),
             supervisor: supervisor_of(stage, &ladder, &layout),
             layout,
             matrix_hash,
@@ -77,6 +81,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
     /// Leaves off the ladder the methods that cannot be run here, other than the one in use.
     pub fn without(mut self, is_ruled_out: impl Fn(Method) -> bool) -> Self {
         self.ladder.retain(|&method| method == self.stage.method || !is_ruled_out(method));
+        self.tiers_for_witness.take_if(|&mut method| is_ruled_out(method));
         Self { supervisor: supervisor_of(self.stage, &self.ladder, &self.layout), ..self }
     }
 

@@ -29,6 +29,10 @@ const STANDSTILL: f64 = 1.0 / 8.0;
 /// It stands still if this many snapshots show it to move at less than half the least rate that would do.
 const STILL_SNAPSHOTS: u32 = 3;
 const SHORT_PATIENCE: u64 = 100;
+/// That of the last method, whose stall ends the job.
+const LAST_PATIENCE: u64 = 1000;
+/// So many snapshots, each below the one before, do not fall by chance.
+const FALLING_SNAPSHOTS: u32 = 6;
 /// A norm that changes by no more than this part does not move at all.
 const MOTIONLESS: f64 = 1e-7;
 
@@ -92,7 +96,7 @@ impl Patience {
     /// The fewer methods are left to try, the less the next is likely to do better.
     pub fn with_methods_left(left: usize) -> Self {
         match left {
-            0 => Self { rounds: 1000, factor: 0.99 },
+            0 => Self { rounds: LAST_PATIENCE, factor: 0.99 },
             1..=3 => Self { rounds: 200, factor: 0.9 },
             _ => Self::SHORTEST,
         }
@@ -119,6 +123,9 @@ pub(crate) struct Supervisor {
     /// The size of the residuals' sum when the stretch began.
     imbalance: f64,
     standstill: Option<Standstill>,
+    descent: Option<Descent>,
+    /// The norm at which a stretch last began anew, since its first snapshot had been lucky.
+    forgiven_at: f64,
     /// By what factor the latest snapshot missed a demand on the worst rows, if its 2-norm had met the floor.
     roughness: Option<Anchor>,
     /// The round since which every snapshot has shown ruinous growth.
@@ -147,6 +154,13 @@ struct Standstill {
     snapshots: u32,
 }
 
+/// The latest snapshots, each below the one before.
+struct Descent {
+    from: Anchor,
+    latest: f64,
+    snapshots: u32,
+}
+
 impl Supervisor {
     pub fn new(patience: Patience, is_closed: bool, can_be_polished: bool) -> Self {
         Self {
@@ -160,6 +174,8 @@ impl Supervisor {
             anchor: None,
             imbalance: 0.0,
             standstill: None,
+            descent: None,
+            forgiven_at: f64::INFINITY,
             roughness: None,
             grown_at: None,
             upset: false,
@@ -209,7 +225,7 @@ impl Supervisor {
         let Call { rounds, upset_since } = self.call;
         let here = Anchor { norm, rounds };
         if std::mem::replace(&mut self.upset, upset_since) {
-            (self.grown_at, self.standstill, self.roughness) = (None, None, None);
+            (self.grown_at, self.standstill, self.descent, self.roughness) = (None, None, None, None);
             self.imbalance = imbalance;
             let former = self.anchor.replace(here).map_or(0.0, |anchor| anchor.norm);
             return if has_grown_from(fallback_norm.max(former)) { Verdict::Diverged } else { Verdict::CarryOn };
@@ -251,15 +267,32 @@ impl Supervisor {
         let Patience { rounds: most_rounds, factor } = if may_crawl { Patience::LONGEST } else { self.patience() };
         let has_norm_fallen = norm < factor * anchor.norm;
         let has_sum_fallen = (TELLING_SUM * norm..factor.min(SUM_MUST_FALL) * self.imbalance).contains(&imbalance);
+        let is_descending = self.descends(here, most_rounds / 2, factor) && most_rounds >= LAST_PATIENCE;
         if has_norm_fallen || has_sum_fallen {
             self.anchor = Some(Anchor { norm: if has_norm_fallen { norm } else { anchor.norm }, rounds });
             self.imbalance = imbalance;
         } else if grown_for >= Some(ROUNDS_TO_DIVERGE) {
             return Verdict::Diverged;
         } else if passed >= most_rounds && grown_for.is_none() {
-            return if norm > JITTER * anchor.norm { Verdict::Diverged } else { stalled };
+            if norm > JITTER * anchor.norm {
+                return Verdict::Diverged;
+            }
+            // Each new beginning must be lower than the last, or a residual that rises and falls would go on for ever.
+            if !(is_descending && norm < factor * self.forgiven_at) {
+                return stalled;
+            }
+            (self.anchor, self.imbalance, self.forgiven_at) = (Some(here), imbalance, norm);
         }
         Verdict::CarryOn
+    }
+
+    /// Whether the norm has fallen at every snapshot for so many rounds, and by this factor in all.
+    fn descends(&mut self, here: Anchor, rounds: u64, factor: f64) -> bool {
+        self.descent.take_if(|descent| here.norm >= descent.latest);
+        let descent = self.descent.get_or_insert(Descent { from: here, latest: here.norm, snapshots: 0 });
+        (descent.latest, descent.snapshots) = (here.norm, descent.snapshots + 1);
+        let has_lasted = descent.snapshots >= FALLING_SNAPSHOTS && here.rounds >= descent.from.rounds + rounds;
+        has_lasted && here.norm < factor * descent.from.norm
     }
 
     /// Multigrid spreads the rounding of large rows over small ones, which a few sweeps of Gauss-Seidel put right.

@@ -8,11 +8,13 @@ use freewheel_certificate::{Amplification, Dominance, Residual};
 use freewheel_model::inspection::Island;
 
 use crate::{
-    Aim, Checkpoint, Next, Sighting, Strategy, diagnosis::Diagnosis, solving::from_scratch, supervisor::Verdict,
+    Aim, Checkpoint, Next, Sighting, Stage, Strategy, diagnosis::Diagnosis, solving::from_scratch, supervisor::Verdict,
 };
 
 pub(crate) const SEEKING_WITNESS: &str =
     "began to solve for a witness, which bounds the error of every job on this model";
+/// A witness is mostly the matrix's slowest mode, on which plain relaxation may take thousands of times as long as on the answer.
+const PLAIN_ROUNDS: u64 = 100;
 
 impl<V: Copy + PartialEq> Strategy<V> {
     /// What a snapshot of the matrix showed.
@@ -76,6 +78,14 @@ impl<V: Copy + PartialEq> Strategy<V> {
         self.begin_polishing(&format!("the {} method left some rows of the witness rough", self.stage.method))
     }
 
+    /// The witness is the model's, and no part of the answer, for which the job goes back to its own method.
+    fn hand_witness_to_tiers(&mut self) -> Option<Next> {
+        let is_slow = self.live.rounds >= PLAIN_ROUNDS && self.stage.polishes.is_none();
+        let method = self.tiers_for_witness.take_if(|_| is_slow)?;
+        self.news.push(format!("the plain method was slow to find a witness, so the {method} method began to seek it"));
+        Some(self.begin(Stage { method, polishes: Some(self.stage.method), ..self.stage }, false))
+    }
+
     /// A witness is stored, so that anybody can check it later.
     pub(crate) fn judge_witness(&mut self, sighting: &Sighting, stored: impl Fn() -> V) -> Next {
         let trial = &sighting.residual;
@@ -97,7 +107,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
         match verdict {
             _ if trial.meets(demand) => self.follow(disproved()),
             Verdict::CarryOn if is_rough && self.may_polish_witness() => self.polish_witness(),
-            Verdict::CarryOn => Next::CarryOn,
+            Verdict::CarryOn => self.hand_witness_to_tiers().unwrap_or(Next::CarryOn),
             // A job that has an amplification can do without a witness of its own, and leaves no method for its sake.
             _ if self.findings.amplification.is_some() => self.handle_witness(None),
             _ => self.follow(verdict),

@@ -125,6 +125,23 @@ fn a_witness_that_stays_rough_at_the_floor_is_soon_polished_from_its_best_attemp
 }
 
 #[test]
+fn the_tiers_take_over_a_witness_on_which_plain_relaxation_crawls_but_never_the_answer() {
+    let crawl = || (0..12).map(|snapshot| 0.9 * 0.99_f64.powi(snapshot));
+    let handed_over = || {
+        let mut job = Job::resumed(BASIN, to_a_millimetre(), Some(Method::Plain), Findings::default());
+        assert_eq!(job.strategy.handle_matrix(dominance(1.0), Vec::new()), AGAIN);
+        assert_eq!((job.runs(crawl()), job.method()), (AGAIN, Method::GridTiers));
+        job
+    };
+    let mut job = handed_over();
+    assert_eq!((job.runs([0.01]), job.method(), job.strategy.stage().aim), (AGAIN, Method::Plain, Aim::Solution));
+
+    let mut job = handed_over();
+    assert_eq!((job.strategy.handle_unsuited(), job.method()), (AGAIN, Method::Plain));
+    assert_eq!((job.runs(crawl()), job.strategy.stage().aim), (Next::CarryOn, Aim::Witness), "they are tried once");
+}
+
+#[test]
 fn a_lost_centre_is_found_again() {
     let mut job = tailoring();
     assert_eq!((job.strategy.abandon_centre(), job.strategy.stage().aim), (AGAIN, Aim::Solution));

@@ -175,6 +175,17 @@ fn nor_has_a_ragged_one_whose_sum_falls_slowly() {
 }
 
 #[test]
+fn a_steady_fall_after_one_lucky_snapshot_is_no_stall_but_a_saw_tooth_is() {
+    let is_given_up = |tooth: i32| {
+        let mut job =
+            Job::resumed("basin:side=100", Tolerance::relative(1e-8), Some(Method::Plain), Findings::default());
+        let falling = (0..1000).map(|snapshot| 0.3 * 0.998_f64.powi(snapshot % tooth));
+        matches!(job.runs([0.1].into_iter().chain(falling)), Next::GiveUp(_))
+    };
+    assert_eq!([1000, 100].map(is_given_up), [false, true]);
+}
+
+#[test]
 fn gauss_seidel_that_would_crawl_for_ever_is_given_up() {
     let is_given_up = |gain: f64| {
         let (tolerance, method) = (Tolerance::relative(1e-8), Some(Method::GaussSeidel));
