@@ -16,7 +16,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [where-the-time-goes.md](where-the-time-goes.md) | Each phase of a night at full size: its tail, and what the machines did meanwhile |
 | [local-relaxation.md](local-relaxation.md) | Solving round the few columns that hold a block's residual |
 | [first-snapshots.md](first-snapshots.md) | Why the first snapshot missed in tight ground, and the estimate that sees it |
-| [one-majority.md](one-majority.md) | One majority that both confirms and vouches for the catalog. It is not merged, and is kept as a patch |
+| [one-majority.md](one-majority.md) | One majority that both confirms and vouches for the catalog |
 | [ten-seconds.md](ten-seconds.md) | The runs at 2 billion cells since `c3f1440b`, and the bottleneck that each found |
 | [slowest-machines.md](slowest-machines.md) | A large job goes at the pace of its slowest sound machine, so blocks move by measured pace |
 | [province-at-full-size.md](province-at-full-size.md) | The same with a coast and a water table |
@@ -93,7 +93,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [storing-less.md](storing-less.md) | Trimmed and packed vectors, and the rest of a job's end |
 | [keeping-data.md](keeping-data.md) | The scrub, and an etcd restored from a backup |
 | [deleting-on-record.md](deleting-on-record.md) | Deleting only on a record, and numbers that outlast a restore |
-| [complete-restores.md](complete-restores.md) | Why a complete restore needs every disk, and what becomes of one that turns up later |
+| [complete-restores.md](complete-restores.md) | Why a complete restore needs every disk, and what becomes of one that turns up later, from before there were voters |
 | [founding-etcd.md](founding-etcd.md) | How empty members agree on a new etcd, into which no old member gets |
 | [restoring-etcd.md](restoring-etcd.md) | Replicas of the catalog on the workers, restoring from them, and passing over a site whose disks hang |
 | [waiting-upgrades.md](waiting-upgrades.md) | Why a newer worker waits, and how the last one knows that it is the last |

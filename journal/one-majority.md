@@ -1,28 +1,5 @@
 # One majority confirms and vouches
 
-**This is not merged.** It is kept in [one-majority.patch](one-majority.patch), which applies to commit `79ee5752` (`git apply --3way journal/one-majority.patch`).
-Until then the old rules hold, and N704 and J88 are open. The patch also mends T1408 (behind gateways, etcd 3.7 cannot start) and T1409 (`etcd --replace` refuses a new disk for its `lost+found`).
-The files and tests that this page names are those of the patched tree.
-
-## What is left to do
-
-1. **Give it a format of its own, if format 12 has been released.** The patch assumes that format 12 may still change: it adds its records to that format, and names the first voters in the upgrade to it. A cluster that is already at 12 would get no such upgrade. That takes format 13, with its fixtures, and `FIRST_FORMAT_WITH_VOTERS` in `node/src/format.rs` raised to it.
-2. **Settle the two tests that fail** in the simulator's `tests/seeds.rs`. Neither was run on `79ee5752` itself, or on the patch before the coordinator learned to move.
-   - `the_seeds_in_which_a_job_once_stepped_down_or_stalled_are_clean` fails at one of its 23 seeds. In `simulate --replay 2056370`, `plain` is called stalled after 115 s of solving for a witness, though the residual has fallen at every report since the 36th second.
-     That fleet has one site, and its one fault ends at 4.5 s. A recent build without voters passes the seed, but its job takes 335 s, and its retrial without faults is called stalled too. So the likely cause is the rule for a stall, and the patch only changes the timing. That is not proved. The seed has [depended on timing before](sick-machines.md#three-old-seeds).
-   - `no_job_of_that_crowd_waits_long_for_a_lucky_fence` is the expected failure of the open bug N732, and its seed now ends in time. Nothing in the patch aims at that bug, so the test probably needs another way to show it. It takes some ten minutes on a busy machine.
-3. **Run what has not been run.**
-   - Every test on real processes, on the patch as it is now. About 480 Python cases passed before its last rebase, and before the coordinator [learned to move](#the-coordinator-behind-a-slow-link). The rest never ran.
-   - The planted bugs of `bench/sabotage`, and `bench/audit put-back`.
-   - The unit tests of the forecast and of the node, and those of the other crates but the protocol and the simulator.
-   - The tests of N704 and J88 without their fix, to see them fail.
-   - All of `make lint` but rustfmt and Clippy.
-4. **Time the main job.** Each read asks the voters, with no lease, and nobody has measured what that costs.
-5. **Have the changed tests checked independently.** The patch changes many, and none has had that check.
-6. **When it is merged,** delete the patch and this list. In the journal's index, say that `complete-restores.md` tells of the time before the voters.
-
-What passes with the patch as it is: `cargo check` and Clippy on all targets; the protocol's 60 unit tests; the simulator's 125 unit tests and scenes; its `exact`, `false_convergence` and `model_checking` (but for the one that is ignored); and 38 of the 40 tests in `seeds.rs`.
-
 ## The problem
 
 etcd can be put back from copies of its folders, and then looks sound. The workers' disks were the guard, by two rules: any one site could confirm a change, and any one site could vouch for etcd after a stop.
@@ -81,3 +58,11 @@ A new one, `only_a_slow_link_moves_the_coordinator_to_most_voters_and_there_it_s
 - The first try moved nothing. The claimant waited for its turn, which never comes while the holder is in office.
 
 The two limits were chosen, not measured. With three sites none has most voters, so every answer needs a round trip, and a link slower than a request's patience still stops them all. A real etcd across those sites needs that round trip too.
+
+## What merging it found
+
+The rule waited as a patch while two of the simulator's tests failed, and while most tests on processes had not been run.
+
+- **Seed 2056370 was no fault of the voters.** They changed the timing, and so showed that one lucky snapshot could make a steady fall count as a stall ([N860](bugs/N860-a-steady-fall-was-taken-for-a-stall.md)).
+- **A read could get a result deleted.** A worker counts as never having stopped since a version if its first reply had that version ([N210](bugs/N210-a-file-outlives-a-brief-coordinator.md)). The voters' replies now carried a lineage too, and they also answer for a backup on which no coordinator has yet written.
+  Two restarted workers that were asked just then passed for veterans, and the files that the backup lacked were deleted. Only the coordinator's replies count again. An older test met it by chance, and `test_reads_that_wait_for_a_backup_to_be_accepted_do_not_get_its_later_results_deleted` aims at it.

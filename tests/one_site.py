@@ -12,6 +12,7 @@ from pathlib import Path
 from lab import wait_until
 from lab.build import ROOT, program
 from local_cluster import LocalCluster
+from operated_cluster import keeping_their_votes
 
 
 class Worker:
@@ -64,7 +65,8 @@ def pause(workers):
 def take_away(blobs, losers):
     """Kills these workers. The first loses its disk, and the others only these blobs, so that the model stays whole."""
     pause(losers)
-    losers[0].wipe()
+    with keeping_their_votes(losers[0].data):
+        losers[0].wipe()
     for loser in losers[1:]:
         loser.kill()
         for blob in blobs:
@@ -86,6 +88,8 @@ class OneSite(LocalCluster):
             self.plan = json.loads((self.folder / "cluster.json").read_text())
             self.workers = [Worker(self, *each) for each in zip(self.plan["workers"], self._machines)]
             self.stop(*(planned["machine"] for planned in self.plan["workers"]))
+            for worker in self.workers:
+                (worker.home / "data").rename(worker.data)
             self.start(*self.workers)
         except BaseException:
             self.__exit__()

@@ -1,6 +1,7 @@
 """A local cluster in an operator's hands: its workers started one by one with other options, and its etcd laid open."""
 
 import base64
+import contextlib
 import json
 import ssl
 import subprocess
@@ -19,6 +20,19 @@ def encoded(value):
 
 def contents(folder):
     return {path.relative_to(folder): path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
+@contextlib.contextmanager
+def keeping_their_votes(*folders):
+    """These data folders may be removed meanwhile. Each then has only the file with its vote.
+
+    It is for a test of lost blocks, which must destroy more disks than the catalog could be read without.
+    """
+    records = {folder: (folder / "lineage.json").read_bytes() for folder in folders}
+    yield
+    for folder, record in records.items():
+        folder.mkdir(exist_ok=True)
+        (folder / "lineage.json").write_bytes(record)
 
 
 class OperatedCluster(LocalCluster):
@@ -91,6 +105,16 @@ class OperatedCluster(LocalCluster):
         pairs = self.etcd("kv/range", key=encoded(PREFIX), range_end=encoded(PREFIX + "~")).get("kvs", [])
         decoded = ((base64.b64decode(pair["key"]).decode(), base64.b64decode(pair.get("value", ""))) for pair in pairs)
         return {key.removeprefix(PREFIX): value for key, value in decoded}
+
+    def voters(self, count=None):
+        """Their machines, once no change is under way and there are so many."""
+
+        def settled():
+            voters = json.loads(self.records()["catalog/voters"])
+            is_settled = not voters["former"] and count in (None, len(voters["current"]))
+            return is_settled and sorted(voter["machine"] for voter in voters["current"])
+
+        return wait_until(settled, "the voters to be named")
 
     def put(self, key, value):
         self.etcd("kv/put", key=encoded(PREFIX + key), value=encoded(value))

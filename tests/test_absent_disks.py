@@ -2,6 +2,7 @@
 
 from lab import wait_until
 from one_site import OneSite, pause, take_away
+from operated_cluster import keeping_their_votes
 
 
 def start_without_its_disk(site, job, copies):
@@ -91,6 +92,10 @@ def test_a_result_is_not_called_lost_until_the_disks_that_are_not_mounted_are_fo
     def refusal():
         return site.run("fetch", job["id"], "--out", tmp_path / "x.npy").json(1)["error"]["message"]
 
+    def unmount(worker):
+        with keeping_their_votes(worker.data):
+            worker.data.rename(worker.data.with_name("away"))
+
     def restart(change):
         pause(holders)
         for worker in holders:
@@ -100,7 +105,7 @@ def test_a_result_is_not_called_lost_until_the_disks_that_are_not_mounted_are_fo
     with OneSite(tmp_path, "abcd") as site:
         job = site.solve()
         *holders, _ = site.closest_holders(job, copies)
-        restart(lambda worker: worker.data.rename(worker.data.with_name("away")))
+        restart(unmount)
         told = wait_until(lambda: "mounted" in (it := loss()).get("message", "") and it, "every worker to answer")
         assert not told["for_good"] and "delete" not in told["message"] and "lost" not in refusal()
         assert {*told["without_their_disks"]} == {worker.id for worker in holders}

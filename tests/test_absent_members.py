@@ -55,7 +55,7 @@ def sites(tmp_path):
 def test_it_is_shut_out_before_a_refusal_advises_starting_its_site(sites):
     job = sites.solve()
     sites.lose_etcd_while_c_is_off()
-    assert "no disk came from c" in sites.refusal("abde")
+    assert "no disk came from" in sites.refusal("ad")
     assert sites.turns_the_old_member_away()
     # All was killed, perhaps in the middle of a change.
     assert "member c did not start" in sites.restore("abcdef", "--accept-loss").json()["warning"]
@@ -73,6 +73,13 @@ def test_so_is_one_that_had_been_replaced_and_it_can_be_replaced_again(sites):
     assert sites.turns_the_old_member_away()
     second = replace_c()
     assert sites.jobs() == [first, second]
+
+
+def test_a_member_is_replaced_on_a_new_disk_that_has_only_lost_and_found(sites):
+    sites.solve(), sites.stop(C), sites.empty("c")
+    (sites.folder / "data/etcd-c/lost+found").mkdir(parents=True)
+    sites.start(NEW_C)
+    assert sites.rely_on_c() in sites.jobs()
 
 
 def test_so_is_one_that_returns_before_the_restore_has_begun(sites, tmp_path):
@@ -98,7 +105,7 @@ def test_one_that_was_never_stopped_neither_undoes_the_restore_nor_stops_its_sit
 
 def test_a_refused_restore_removes_no_member(sites):
     sites.lose_etcd_while_c_is_off()
-    sites.refusal("abde")
+    sites.refusal("ad")
     sites.empty("c"), sites.start(C)
     sites.restore("abcdef", "--accept-loss").json()
     sites.rely_on_c()
@@ -135,7 +142,7 @@ def test_one_that_misses_a_restore_onto_copies_of_the_others_folders_is_shut_out
         (sites.folder / site).rename(sites.folder / f"data/etcd-{site}")
     sites.start(A, B)
     if returns_after_a_refusal:
-        sites.refusal("abde"), sites.start(C)
+        sites.refusal("ad"), sites.start(C)
     warning = sites.restore("abcdef", "--accept-loss").json()["warning"] or ""
     # It may have been brought into line, if the others' term happened to be later than its own.
     if "member c" in warning or not returns_after_a_refusal:

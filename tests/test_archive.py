@@ -12,7 +12,7 @@ import pytest
 from lab import Cluster, Fleet, Lab, Link, wait_until
 from lab.client import CommandFailed
 from one_site import OneSite
-from operated_cluster import OperatedCluster
+from operated_cluster import OperatedCluster, keeping_their_votes
 from support import aquifer, relative_residual, save_system, with_rotten_values
 
 A, B = aquifer()
@@ -158,7 +158,8 @@ def test_the_archive_is_repaired_and_collected_while_a_job_runs(tmp_path):
         # A new lead would look at everything anyway.
         lead, victim = sorted(site.workers, key=lambda worker: worker.id != site.view()["sites"][0]["lead"])
 
-        victim.wipe()
+        with keeping_their_votes(victim.data):
+            victim.wipe()
         wait_until(lambda: site.view()["sites"][0]["short_of_copies"], "the loss to be noticed")
         time.sleep(3)  # The round that this began finds nowhere to put a copy.
         site.start(victim)

@@ -94,8 +94,8 @@ def test_a_worker_whose_disk_was_sick_takes_back_nothing_that_a_client_was_told(
         draft.rename(cluster.home / draft.parents[1].name)
     cluster.restore()
     worker = cluster.start("worker1")
-    wait_until(lambda: worker.poll() or cluster.answer(job, cluster.apis[1]) == 200, "it to stop or to answer")
-    assert FORGOTTEN in cluster.log("worker1")
+    wait_until(lambda: worker.poll() or "waiting for more machines" in cluster.log("worker1"), "it to stop or to wait")
+    assert FORGOTTEN in cluster.log("worker1") or cluster.answer(job, cluster.apis[1]) == 503
 
 
 def test_a_worker_that_was_down_and_ran_on_a_backup_is_told_how_to_return(cluster):
@@ -108,6 +108,7 @@ def test_a_worker_that_was_down_and_ran_on_a_backup_is_told_how_to_return(cluste
     cluster.restore()
     lineage, backed_up = cluster.data("worker1") / "lineage.json", cluster.records()["catalog/lineage"]
     cluster.start("worker1")
+    cluster.run("forget", "worker0").json()
 
     def remembers_its_own_reign():
         now = cluster.records()["catalog/lineage"]
@@ -135,6 +136,7 @@ def test_workers_that_keep_running_give_no_answer_from_a_backup(cluster):
 
 def test_a_backup_that_is_accepted_gives_out_no_number_again_however_often_it_is_restored(cluster):
     cluster.run("load", "basin:side=20").json()
+    lineages = {path: path.read_text() for path in cluster.folder.glob("*/data/lineage.json")}
     cluster.back_up()
     shutil.copytree(cluster.home / "backup", cluster.home / "original")
     used = set()
@@ -152,8 +154,8 @@ def test_a_backup_that_is_accepted_gives_out_no_number_again_however_often_it_is
         cluster.restore(is_disguised=False)
         shutil.rmtree(cluster.home / "true")
         shutil.copytree(cluster.home / "original", cluster.home / "backup")
-        for name in cluster.workers:
-            (cluster.data(name) / "lineage.json").unlink()
+        for path, earlier in lineages.items():
+            path.write_text(earlier)
         cluster.up().json()
 
 

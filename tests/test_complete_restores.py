@@ -24,52 +24,74 @@ def site(tmp_path):
         yield site
 
 
-def test_a_majority_that_was_down_does_not_pass_for_all_that_was_confirmed(site):
+def stop_all_but_two_voters(site):
+    """Returns the three machines of five that are stopped, and the others."""
+    voters = sorted(voter["machine"] for voter in site.run("workers").json()["voters"])
+    stopped = sorted(set("abcde") - set(voters[:2]))
+    site.stop(*stopped)
+    return stopped, voters[:2]
+
+
+def test_most_machines_do_not_pass_for_all_that_was_confirmed_but_most_voters_do(site):
     site.open("abcde")
     kept, deleted = site.solve(), site.solve()
-    site.stop(*"abc")
+    down, up = stop_all_but_two_voters(site)
     site.run("delete", "--job", deleted).json()
     site.lose_etcd()
-    assert "no disk came from d, e" in site.refusal("abc")
-    assert site.restore("abcde").json()["complete"] and site.jobs() == [kept]
+    assert f"no disk came from {', '.join(up)}" in site.refusal(down)
+    site.stop(*down)
+    assert site.restore(up).json()["complete"] and site.jobs() == [kept]
 
 
-def test_a_refusal_does_not_open_an_old_snapshot_to_the_workers_that_wait(site, tmp_path):
+def test_after_a_refusal_the_workers_that_waited_do_not_serve_an_old_snapshot(site, tmp_path):
     site.open("abcde")
     kept, deleted = site.solve(), site.solve()
-    site.stop(*"abc")
+    down, up = stop_all_but_two_voters(site)
     site.stop("etcd"), shutil.copytree(site.etcd_folder, tmp_path / "snapshot"), site.start("etcd")
     site.run("delete", "--job", deleted).json()
     site.lose_etcd(), site.stop("etcd")
     shutil.rmtree(site.etcd_folder, ignore_errors=True), (tmp_path / "snapshot").rename(site.etcd_folder)
     site.start("etcd")
-    assert "no disk came from d, e" in site.refusal("abc")
+    assert f"no disk came from {', '.join(up)}" in site.refusal(down)
+    site.start(*down)
     assert site.run("status", deleted, "--patience", 5).status
 
     # Nor does a later one, to which nobody comes.
-    site.stop(*"abc"), site.refusal(""), site.start(*"abc")
+    site.stop(*down), site.refusal(""), site.start(*down)
     assert site.run("status", deleted, "--patience", 5).status
     assert site.restore("abcde").json()["complete"] and site.jobs() == [kept]
 
 
-def test_a_needless_restore_that_is_refused_can_be_cancelled_and_then_has_cost_nothing(site):
+def test_a_needless_restore_that_is_interrupted_can_be_cancelled_and_then_has_cost_nothing(site):
     site.open("abc")
     job = site.solve()
     site.run("token", "add", "bob", "--role", "reader").json()
     site.stop(*"abc")
-    assert "--cancel" in site.refusal("ab")
+    interrupt_a_restore(site, "a")
     site.run("restore", "--cancel").json()
+    site.start(*"ab")
     assert site.jobs() == [job] and len(site.run("token", "list").json()) == 1
     site.start("c"), site.await_workers(3)
     site.run("restore", "--cancel").json()
     assert site.run("verify", job).json()["verified"]
 
 
-def test_it_needs_no_cancelling_if_the_missing_disks_come(site):
+def interrupt_a_restore(site, worker):
+    """Once this worker has made its offer."""
+    with subprocess.Popen([program("freewheel"), "restore", "--wait=600", "--cluster", site.file]) as killed:
+        site.callback(stop, killed)
+        wait_until(lambda: site.run("upgrade").status, "etcd to be closed")
+        wait_until(lambda: site.start(worker) or "is being restored" in site.log(worker), "an offer", 60, 0.5)
+        killed.kill()
+    wait_until(lambda: b"restore/offer" in (site.etcd_folder / "member/snap/db").read_bytes(), "etcd to have it")
+    site.stop(worker)
+
+
+def test_one_that_is_refused_needs_no_cancelling(site):
     site.open("abc")
     job = site.solve()
     site.stop(*"abc")
-    site.refusal("ab"), site.start("c")
+    site.refusal("a"), site.start(*"ab")
     assert site.jobs() == [job]
     site.stop(*"abc")
     site.refusal(""), site.start(*"abc")
@@ -77,39 +99,33 @@ def test_it_needs_no_cancelling_if_the_missing_disks_come(site):
 
 
 @pytest.mark.parametrize("was_interrupted", [False, True])
-def test_a_refusal_to_which_no_worker_came_does_not_open_an_old_snapshot(site, tmp_path, was_interrupted):
+def test_nor_after_a_refusal_to_which_no_worker_came(site, tmp_path, was_interrupted):
     site.open("abcde")
     kept, deleted = site.solve(), site.solve()
-    site.stop(*"abc")
+    down, up = stop_all_but_two_voters(site)
     site.stop("etcd"), shutil.copytree(site.etcd_folder, tmp_path / "snapshot"), site.start("etcd")
     site.run("delete", "--job", deleted).json()
     site.lose_etcd(), site.stop("etcd")
     shutil.rmtree(site.etcd_folder, ignore_errors=True), (tmp_path / "snapshot").rename(site.etcd_folder)
     site.start("etcd")
     if was_interrupted:
-        with subprocess.Popen([program("freewheel"), "restore", "--wait=600", "--cluster", site.file]) as killed:
-            site.callback(stop, killed)
-            wait_until(lambda: site.start("d") or "is being restored" in site.log("d"), "an offer", 60, 0.5)
-            killed.kill()
-        wait_until(lambda: b"restore/offer" in (site.etcd_folder / "member/snap/db").read_bytes(), "etcd to have it")
-        site.stop("d")
-    site.refusal(""), site.start(*"abc")
+        interrupt_a_restore(site, up[0])
+    site.refusal(""), site.start(*down)
     assert site.run("status", deleted, "--patience", 12).status
     assert site.restore("abcde").json()["complete"] and site.jobs() == [kept]
 
 
-def test_none_can_be_cancelled_once_a_worker_has_shown_that_etcd_was_put_back(site, tmp_path):
+def test_cancelling_one_gives_no_answer_from_an_etcd_that_was_put_back(site, tmp_path):
     site.open("abc")
-    site.stop("etcd"), shutil.copytree(site.etcd_folder, tmp_path / "snapshot"), site.start("etcd")
+    site.stop("c", "etcd"), shutil.copytree(site.etcd_folder, tmp_path / "snapshot"), site.start("etcd")
     job = site.solve()
     site.lose_etcd(), site.stop("etcd")
     shutil.rmtree(site.etcd_folder, ignore_errors=True), (tmp_path / "snapshot").rename(site.etcd_folder)
     site.start("etcd")
-    assert "--cancel" not in site.refusal("ab")
-    assert "etcd lacks" in site.run("restore", "--cancel").json(1)["error"]["message"]
-    # Nor after a later one, to which nobody comes.
-    site.stop(*"ab"), site.refusal("")
-    assert "etcd lacks" in site.run("restore", "--cancel").json(1)["error"]["message"]
+    interrupt_a_restore(site, "a")
+    site.run("restore", "--cancel").json()
+    site.start(*"abc")
+    assert site.run("jobs", "--patience", 10).status == 1
     assert site.restore("abc").json()["complete"] and site.jobs() == [job]
 
 
@@ -131,31 +147,29 @@ def test_a_disk_that_has_replaced_another_counts_in_its_place(site):
 
 
 def test_the_folder_of_a_drained_slot_does_not_count_for_a_missing_disk(site):
-    def has_shrunk():
-        site.run("backup", backup := site.folder / "backup").json()
-        return b'"workers":4,"doubts"' in backup.read_bytes()
-
-    site.open("abc", ["a0", "a1", "b0", "b1", "c0"])
+    site.open("abc", ["a1", "b0", "c0"])
+    site.start("a0"), site.await_workers(4)
     site.processes["a1"].terminate()
-    site.processes["a1"].wait(60)
-    wait_until(has_shrunk, "the catalog to count four workers")
+    assert site.processes["a1"].wait(60) == 0
     site.solve(), site.lose_etcd()
-    assert "the disks of 1 worker did not come" in site.refusal(["a", "b1", "c0"])
-    assert site.restore(["a", "b0", "b1", "c0"]).json()["complete"]
+    assert "no disk came from a, b" in site.refusal(["a1", "c0"])
+    site.stop("a1")
+    assert site.restore(["a", "b0", "c0"]).json()["complete"]
 
 
-def test_nor_does_all_of_an_old_roster_and_what_the_late_know_can_be_brought_back(site):
+def test_what_machines_know_that_come_after_an_accepted_loss_can_be_brought_back(site):
     site.open("abc")
     old = site.solve()
     site.stop(*"ab")
     site.describe("abcde"), site.start(*"de"), site.await_workers(3)
+    site.run("forget", "a").json(), site.run("forget", "b").json()
     site.run("load", "cube:side=4").json()
     job = site.run("submit", "cube", "--wait").json()["id"]
     site.lose_etcd()
-    assert "no disk came from c, d, e" in site.refusal("ab")
-    assert not site.restore("ab", "--accept-loss").json()["complete"]
+    assert "no disk came from b, c" in site.refusal("a")
+    assert not site.restore("a", "--accept-loss").json()["complete"]
 
-    site.start(*"cde"), site.await_workers(5)
+    site.start(*"bcde"), site.await_workers(5)
     assert site.jobs() == [old] and "a restore left out" in site.run("doctor").stdout
     kept = max(site.folder.glob("data/*/0/catalog.passed-over-*"), key=lambda path: int(path.name.split("-")[-1]))
     site.stop(*"abcde")
@@ -167,9 +181,10 @@ def test_nor_does_all_of_an_old_roster_and_what_the_late_know_can_be_brought_bac
 def test_what_a_late_machine_knows_is_kept_although_its_disk_gives_errors(site, tmp_path, monkeypatch, failures):
     subprocess.run(["cc", "-shared", "-fPIC", "-o", tmp_path / "open.so", ROOT / "tests/failing_open.c"], check=True)
     site.open("abc")
-    site.stop(*"ab")
+    site.stop("a")
     site.run("token", "add", "only-c-knows", "--role", "reader").json()
     site.lose_etcd()
+    shutil.rmtree(site.folder / "data/b")
     site.restore("ab", "--accept-loss").json()
     with monkeypatch.context() as patch:
         patch.setenv("LD_PRELOAD", str(tmp_path / "open.so")), patch.setenv("FAILURES", str(failures))
@@ -190,14 +205,6 @@ def test_a_backup_that_cannot_be_read_is_not_replaced(site, tmp_path, monkeypatc
     assert refused.status and "may be a better backup" in refused.stdout and backup.read_bytes() == former
     site.run("backup", backup).json()
     assert backup.read_bytes() != former
-
-
-def test_a_worker_starts_although_it_cannot_enter_the_folder_of_lineages(site):
-    site.prepare("a"), site.start("etcd")
-    (lineages := site.folder / "keys/lineages").mkdir(0), site.callback(lineages.chmod, 0o700)
-    as_a_user = ["setpriv", "--bounding-set=-dac_override,-dac_read_search", "--inh-caps=-all"] * (os.geteuid() == 0)
-    site.callback(stop, subprocess.Popen([*as_a_user, program("freewheel"), *site.words("a"), "--cluster", site.file]))
-    site.init(), site.await_workers(1)
 
 
 def test_a_backup_that_a_restore_has_left_out_is_neither_passed_over_nor_written_over(site, tmp_path):
@@ -302,10 +309,11 @@ def test_changes_reach_the_replicas_while_every_disk_is_full(site):
     assert any(b"user19" in (disk / "0/catalog").read_bytes() for disk in disks)
 
 
-def test_every_worker_of_a_machine_is_waited_for(site):
-    site.open("ab", ["a0", "a1", "b0"])
+def test_the_vote_of_a_slot_comes_only_with_its_folder(site):
+    site.open("ab", ["a1", "b0"])
+    site.start("a0"), site.await_workers(3)
     site.solve(), site.lose_etcd()
-    assert "the disks of 1 worker did not come" in site.refusal(["a0", "b0"])
+    assert "no disk came from a" in site.refusal(["a0", "b0"])
     site.stop("a0")
     assert site.restore(["a", "b0"]).json()["complete"]
 
@@ -324,6 +332,7 @@ def test_what_was_done_on_an_old_copy_of_etcd_is_not_written_over_on_the_true_on
     site.run("token", "add", "true", "--role", "reader").json()
     site.stop("a", "etcd"), site.etcd_folder.rename(tmp_path / "true"), (tmp_path / "copy").rename(site.etcd_folder)
     site.start("etcd", "b")
+    site.run("forget", "a").json()
     site.run("token", "add", "abandoned", "--role", "reader").json()
     folder = site.folder / "data/b/0"
     wait_until(lambda: b"abandoned" in (folder / "catalog").read_bytes(), "the replica")

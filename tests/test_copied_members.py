@@ -13,7 +13,6 @@ import pytest
 from host_site import stop
 from lab import wait_until
 from lab.build import program
-from open_bugs import Breach, promised
 from test_absent_members import NEW_C, A, B, C, ThreeSites, sites  # noqa: F401
 
 
@@ -106,10 +105,7 @@ def test_one_that_was_moved_to_a_disk_with_no_room_for_two_folders_starts(sites,
     assert [sites.solve()] == sites.jobs()
 
 
-AS_IF_MOVED = pytest.mark.xfail(strict=True, raises=Breach, reason="N704: copies of most members start")
-
-
-@pytest.mark.parametrize("old", ["left behind", "unstamped", "format 9", pytest.param("all", marks=AS_IF_MOVED)])
+@pytest.mark.parametrize("old", ["left behind", "unstamped", "format 9", "all"])
 def test_nor_does_an_old_folder_that_bears_no_sign_of_it(sites, tmp_path, old):  # noqa: F811
     """A folder that a move has left behind is as one on a data disk that was put back from an image."""
     folders, deleted = [tmp_path / f"data/etcd-{it}" for it in ("abc" if old == "all" else "c")], sites.solve()
@@ -128,8 +124,7 @@ def test_nor_does_an_old_folder_that_bears_no_sign_of_it(sites, tmp_path, old): 
     for folder in folders:
         in_place_of(tmp_path / folder.name, folder)
     sites.start(B, C, *"cf")
-    with promised():
-        assert sites.run("status", deleted, "--near", "c", "--patience", 60).status
+    assert sites.run("status", deleted, "--near", "c", "--patience", 60).status
 
 
 def test_folders_may_be_moved_to_other_disks(sites, tmp_path):  # noqa: F811

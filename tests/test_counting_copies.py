@@ -4,6 +4,7 @@ import itertools
 import json
 import shutil
 import signal
+import time
 
 import numpy as np
 import pytest
@@ -11,6 +12,7 @@ import xarray as xr
 
 from lab import wait_until
 from one_site import OneSite
+from operated_cluster import keeping_their_votes
 from restored_site import RestoredSite
 from support import aquifer, save_system
 from test_monitors import problems
@@ -68,7 +70,8 @@ def test_a_result_is_not_called_lost_while_its_spare_is_switched_off(tmp_path, o
         keepers = holders - {*home}
         away = keepers if off == "machine" else {it for one in keepers for it in cluster.at(cluster.site_of(one))}
         cluster.stop(*away)
-        cluster.destroy(home)
+        with keeping_their_votes(*map(cluster.data, home)):
+            cluster.destroy(home)
         for name in {*cluster.workers} - away - {*home}:
             cluster.kill(name, signal.SIGCONT)
         for name in home:
@@ -161,7 +164,9 @@ def test_a_job_with_its_own_matrix_proves_its_witness_again_when_it_moves(tmp_pa
 
         def has_died_with_a_witness():
             with cluster.paused(*cluster.at(1)):
-                if is_proved := record().get("error_bound"):
+                # It is refused if the restart has left that site with most of the voters for a moment.
+                status, answer = cluster.call("GET", f"/v1/jobs/{job}")
+                if is_proved := status == 200 and json.loads(answer).get("error_bound"):
                     for name in cluster.at(1):
                         cluster.kill(name)
             return is_proved
@@ -261,10 +266,15 @@ def test_a_restore_does_not_write_off_the_late_machines_that_have_a_result(tmp_p
         late = sorted({path.parents[2].name for path in tmp_path.glob(f"data/*/0/blobs/{job['snapshot']}-0-*")})
         assert len(late) >= 2
         early = [it for it in machines if it not in late]
-        # The late ones may have every replica too, and with those the roster.
-        has_roster = any((tmp_path / "data" / it / "0/catalog").exists() for it in early)
-        reason = f"no disk came from {', '.join(late)}" if has_roster else "no worker with a replica of the catalog"
-        assert reason in site.refusal(early)
-        assert site.restore(machines).json()["complete"]
+        # The late ones may be most of the voters.
+        if (restored := site.restore(early)).status:
+            assert "no disk came from" in restored.stdout or "no worker with a replica" in restored.stdout
+            restored = site.restore(machines)
+        else:
+            wait_until(lambda: site.run("status", job["id"], "--live").json().get("loss"), "the blocks to be missed")
+            time.sleep(4)  # for the roster to be read
+            assert not site.run("status", job["id"], "--live").json()["loss"]["for_good"]
+            site.start(*late)
+        assert restored.json()["complete"]
         assert site.run("verify", job["id"]).json()["verified"]
         assert not site.run("status", job["id"], "--live").json().get("loss", {}).get("for_good")

@@ -52,7 +52,9 @@ def test_a_worker_leaves_a_folder_of_other_files_as_it_is(cluster, tmp_path):
 
 def test_a_folder_without_its_label_that_strays_into_another_cluster_can_return_to_its_own(cluster):
     job = solved(cluster)
-    wait_until((cluster.data("worker1") / "lineage.json").exists, "the worker to hear of the model")
+    wait_until(
+        lambda: "token" in (cluster.data("worker1") / "lineage.json").read_text(), "the worker to hear of the model"
+    )
     cluster.stop(*cluster.workers)
     (cluster.data("worker1") / "cluster.json").unlink()
     assert "nothing was deleted" in cluster.refusal("worker1", prefix="another/")

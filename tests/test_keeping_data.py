@@ -12,6 +12,7 @@ import pytest
 from lab import Cluster, Fleet, Lab, Link, wait_until
 from lab.client import CommandFailed
 from one_site import OneSite
+from operated_cluster import keeping_their_votes
 from support import aquifer, blobs_in, relative_residual, save_system, with_rotten_values
 
 A, B = aquifer()
@@ -94,8 +95,9 @@ def test_a_copy_that_rots_on_the_device_is_replaced_though_the_cache_has_it_soun
     subprocess.run(["mkfs.ext4", "-q", "-b", "4096", image, "32M"], check=True)
     with OneSite(tmp_path, "ab") as site:
         worker = site.workers[0]
-        worker.wipe(), worker.data.mkdir()
-        subprocess.run(["mount", "-o", "loop", image, worker.data], check=True)
+        with keeping_their_votes(worker.data):
+            worker.wipe(), worker.data.mkdir()
+            subprocess.run(["mount", "-o", "loop", image, worker.data], check=True)
         try:
             worker.start("--scrub-interval", 1)
             wait_until(lambda: worker.log().count("is ready at") == 2, "the worker to join")
@@ -139,7 +141,7 @@ def test_workers_refuse_an_etcd_that_has_forgotten_a_job_and_delete_nothing(lab,
     job = solve_from_files(cluster, tmp_path)
     confirmed, revision = settled_blobs(cluster), etcd.write_elsewhere()
     lineages = [worker.data / "lineage.json" for worker in cluster.workers]
-    wait_until(lambda: all(path.exists() for path in lineages), "every worker to hear of the model")
+    wait_until(lambda: all("token" in path.read_text() for path in lineages), "every worker to hear of the model")
 
     swap_folders(etcd, f".{backup}")
     # From then on its revision no longer gives it away.

@@ -33,10 +33,12 @@ def test_a_result_is_lost_for_good_once_both_of_its_holders_are_forgotten(tmp_pa
             worker.kill()
 
         def loss():
-            return site.run("status", job["id"], "--live").json().get("loss")
+            # Unlike the job's status, this is told even if the victims were most of the voters.
+            api = next(f"https://{worker.api}" for worker in site.workers if worker.id == lead)
+            return next((it for it in site.ask("GET", "/v1/losses", api=api) if it["job"] == job["id"]), None)
 
         assert not wait_until(loss, "the loss to be told")["for_good"]
         for worker in victims:
             wait_until(lambda: site.run("forget", worker.id).status == 0, "it to be forgotten")
-        wait_until(lambda: loss()["for_good"], "the loss to be final", 30)
+        wait_until(lambda: (loss() or {}).get("for_good"), "the loss to be final", 30)
         assert "is lost" in site.run("fetch", job["id"], "--out", tmp_path / "x.npy").json(1)["error"]["message"]

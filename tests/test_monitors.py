@@ -57,16 +57,22 @@ def test_workers_does_not_say_that_every_copy_is_in_place_while_a_block_has_none
         result = solved(cluster, blocks=8)["snapshot"]
         wait_until(lambda: {*map(len, cluster.holders(result))} == {copies}, "the result to have its copies")
         name = next(cluster.folder.glob(f"worker*/data/blobs/{result}-[0-9]-*")).name
-        killed = [copy.parts[-4] for copy in cluster.folder.glob(f"worker*/data/blobs/{name}")]
-        for worker in killed:
-            cluster.kill(worker)
+        # One holder stays down. The others only lose the block, since they might be most of the voters.
+        killed, *losers = (copy.parts[-4] for copy in cluster.folder.glob(f"worker*/data/blobs/{name}"))
+        for worker in killed, *losers:
+            cluster.kill(worker, signal.SIGSTOP)
+        cluster.stop(killed, *losers)
+        for worker in losers:
+            (cluster.data(worker) / "blobs" / name).unlink()
+        for worker in losers:
+            cluster.start(worker)
         wait_until(lambda: any("no copy" in problem for problem in problems(cluster)), "the doctor to miss a block")
 
-        def have_the_others_two_copies():
+        def have_the_others_their_copies():
             files = cluster.folder.glob(f"worker*/data/blobs/{result}-[0-9]-*")
-            return set(Counter(it.name for it in files if it.parts[-4] not in killed).values()) <= {2}
+            return min(Counter(it.name for it in files if it.parts[-4] != killed).values()) >= copies
 
-        wait_until(have_the_others_two_copies, "the other repairs")
+        wait_until(have_the_others_their_copies, "the other repairs")
         # The lead hears of those a little later.
         for _ in range(10):
             said = freewheel("workers", FREEWHEEL_HOME=str(cluster.home))

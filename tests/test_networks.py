@@ -127,3 +127,13 @@ def test_an_etcd_that_cannot_give_large_answers_is_not_started(network, version,
     etcd.chmod(0o755)
     member = network.start("etcd", PATH=f"{network.home}:{os.environ['PATH']}")
     assert (member.wait(30), "or later" in member.said()) == ((0, False) if is_taken else (2, True))
+
+
+@pytest.mark.parametrize(("version", "prefix"), [("3.5.21", "--experimental-"), ("3.6.0", "--"), ("3.7.5", "--")])
+def test_behind_gateways_etcd_is_given_the_flag_that_its_version_has(network, version, prefix):
+    site = '[sites.north]\netcd = "10.9.0.1"\nmachines = { n1 = "10.9.0.1" }\n'
+    network.describe(site + 'gateways.door = { public = "10.9.0.1:7443" }\n')
+    (etcd := network.home / "etcd").write_text(f'#!/bin/sh\necho "etcd Version: {version}"\necho "$@"\n')
+    etcd.chmod(0o755)
+    member = network.start("etcd", "--site", "north", PATH=f"{network.home}:{os.environ['PATH']}")
+    assert member.wait(60) == 0 and f"{prefix}peer-skip-client-san-verification" in member.said().split()

@@ -17,20 +17,12 @@ ROSTER_IS_READ_S = 4
 
 
 def sicken_lineage(cluster, name, sicken):
-    """It is the machine's only disk, so nothing can be noted beside the credentials either."""
-
     def has_worked():
         with contextlib.suppress(FileExistsError):
             sicken(draft)
             return True
 
-    def is_blocked():
-        shutil.rmtree(annexes := cluster.authority.with_name("lineages"), ignore_errors=True)
-        annexes.touch()
-        return annexes.is_file()
-
     draft = cluster.data(name) / "lineage.part"
-    wait_until(is_blocked, "the other place to fail")
     wait_until(has_worked, "the last write to end")
     return draft
 
@@ -73,36 +65,68 @@ def test_a_worker_that_was_not_waited_for_does_nothing_with_a_backup_until_other
         assert all(cluster.run("verify", it).json()["verified"] for it in (kept, job))
 
 
-def test_a_cluster_starts_without_one_machine_and_without_more_once_they_are_forgotten(tmp_path):
+def present_voters(cluster):
+    return [it["machine"] for it in cluster.run("workers").json()["voters"] if it["present"]]
+
+
+def test_a_minority_of_the_voters_starts_the_cluster_only_once_the_rest_are_forgotten(tmp_path):
     with BackedUp(tmp_path, "--sites=1", "--workers=4") as cluster:
-        cluster.run("load", "basin:side=20").json()
-        job = cluster.run("submit", "basin", "--wait").json()["id"]
+        job = solve(cluster)
+        first, *absent = cluster.voters(3)
         cluster.stop(*cluster.workers)
-        cluster.start("worker0"), cluster.start("worker1")
-        wait_until(
-            lambda: AWAITING in cluster.log("worker0") + cluster.log("worker1"), "the coordinator to say why it waits"
-        )
-        cluster.run("forget", "worker2").json()
+        started = [name for name in cluster.workers if name not in absent]
+        for name in started:
+            cluster.start(name)
+        wait_until(lambda: AWAITING in "".join(map(cluster.log, started)), "the coordinator to say why it waits")
+        wait_until(lambda: present_voters(cluster) == [first], "the one voter to be shown")
+        assert "most voters are missing" in cluster.run("doctor").stdout
+        cluster.run("forget", absent[0]).json()
+        assert cluster.run("status", job, "--patience", 8).status == 1
+        cluster.run("forget", absent[1]).json()
         assert cluster.run("status", job).json()["state"] == "converged"
 
 
-def test_a_cluster_starts_with_most_of_a_sites_machines_and_until_then_does_not_blame_etcd(tmp_path):
+def test_a_cluster_starts_with_most_of_its_voters_and_until_then_does_not_blame_etcd(tmp_path):
     with BackedUp(tmp_path, "--sites=1", "--workers=5") as cluster:
-        cluster.run("load", "basin:side=20").json()
-        job = cluster.run("submit", "basin", "--wait").json()["id"]
+        job = solve(cluster)
+        first, *absent = cluster.voters(3)
         cluster.stop(*cluster.workers)
-        cluster.start("worker0"), cluster.start("worker1")
-        wait_until(lambda: "is ready at" in cluster.log("worker0"), "it to start")
-        wait_until(lambda: b"`freewheel forget`" in cluster.call("GET", f"/v1/jobs/{job}")[1], "a refusal that helps")
-        assert b"`freewheel forget`" in cluster.call("POST", f"/v1/jobs/{job}/cancel")[1]
-        cluster.start("worker2")
+        for name in set(cluster.workers) - set(absent):
+            start_and_await(cluster, name)
+        api = cluster.apis[cluster.workers.index(first)]
+        for request in ("GET", f"/v1/jobs/{job}"), ("POST", f"/v1/jobs/{job}/cancel"):
+            assert b"`freewheel forget`" in cluster.call(*request, api=api)[1]
+        cluster.start(absent[0])
+        assert cluster.run("status", job).json()["state"] == "converged"
+
+
+def test_a_lost_voter_is_replaced_unasked_so_that_another_may_be_lost(tmp_path):
+    with BackedUp(tmp_path, "--sites=1", "--workers=5") as cluster:
+        job = solve(cluster)
+        for lost in cluster.voters(3)[:2]:
+            cluster.stop(lost)
+            wait_until(lambda lost=lost: lost not in cluster.voters(3), "another to take its vote")
+        cluster.run("delete", "--job", job).json()
+
+
+def test_emptied_disks_have_no_votes_until_the_old_ones_are_forgotten(tmp_path):
+    with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
+        job = solve(cluster)
+        cluster.stop(*cluster.workers)
+        for name in cluster.workers[:2]:
+            shutil.rmtree(cluster.data(name))
+        cluster.up().json()
+        assert cluster.run("status", job, "--patience", 8).status == 1
+        assert present_voters(cluster) == ["worker2"]
+        for name in cluster.workers[:2]:
+            cluster.run("forget", name).json()
         assert cluster.run("status", job).json()["state"] == "converged"
 
 
 def start_far_site(cluster):
     """All the workers but the first two."""
     for name in cluster.workers[2:]:
-        cluster.start(name, site="far")
+        cluster.start(name, site="site1")
 
 
 def solve_and_add_a_site(cluster):
@@ -118,11 +142,12 @@ def solve_and_add_a_site(cluster):
 
     def has_joined():
         alive = {
-            it["machine"] for it in cluster.run("workers").json()["workers"] if it["alive"] and it["site"] == "far"
+            it["machine"] for it in cluster.run("workers").json()["workers"] if it["alive"] and it["site"] == "site1"
         }
         return alive == set(far)
 
     wait_until(has_joined, "the other site to join")
+    wait_until(lambda: cluster.voters(3)[:2] == cluster.workers[:2], "the first site to have most votes")
     return job
 
 
@@ -130,19 +155,8 @@ def roster(cluster):
     return {key: json.loads(entry) for key, entry in cluster.records().items() if key.startswith("worker/")}
 
 
-def await_news_of_the_growth(cluster, name):
-    def has_heard():
-        joinings = [worker["joining"] for worker in roster(cluster).values()]
-        count = json.loads((cluster.data(name) / "lineage.json").read_text())["lineage"]["reigns"][-1]["to"]
-        return all(joining and count > joining["alone_until"] for joining in joinings)
-
-    wait_until(has_heard, "it to hear that the cluster has grown")
-
-
 def solve_and_add_a_site_that_is_down(cluster):
     job = solve_and_add_a_site(cluster)
-    # Until a disk has heard that the pair is no longer the whole cluster, it is waited for however sick.
-    await_news_of_the_growth(cluster, "worker1")
     cluster.stop(*cluster.workers[2:])
     return job
 
@@ -150,7 +164,6 @@ def solve_and_add_a_site_that_is_down(cluster):
 def test_a_sites_only_machine_is_not_waited_for_and_does_not_start_the_cluster_on_a_backup(tmp_path):
     with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
         job = solve_and_add_a_site(cluster)
-        await_news_of_the_growth(cluster, "worker2")
         draft = sicken_lineage(cluster, "worker2", os.mkfifo)
         cluster.back_up()
         cluster.run("delete", "--job", job, "--patience", 30).json()
@@ -168,62 +181,13 @@ def test_a_sites_only_machine_is_not_waited_for_and_does_not_start_the_cluster_o
         assert answer() == 503
         assert FORGOTTEN in cluster.refusal("worker0")
 
-        # It goes on once no larger site is left.
+        # It goes on once the other voters are forgotten.
         cluster.stop("worker2")
         cluster.restore("true")
         start_far_site(cluster)
         wait_until(lambda: AWAITING in cluster.log("worker2"), "it to wait again")
-        cluster.run("forget", "worker0").json()
+        cluster.run("forget", "site0").json()
         wait_until(lambda: answer() == 404, "it to go on")
-
-
-def solve_and_leave_one_machine_at_each_site(cluster):
-    """Only the far one is running."""
-    job = solve_and_add_a_site(cluster)
-    cluster.stop("worker1")
-    wait_until(lambda: cluster.run("forget", "worker1").status == 0, "it to be forgotten")
-    cluster.stop(*cluster.workers)
-    start_far_site(cluster)
-    wait_until(lambda: cluster.answer(f"/v1/jobs/{job}", cluster.apis[2]) == 200, "it to go on alone")
-    return job
-
-
-def grow_the_first_site(cluster):
-    cluster.start("worker0"), cluster.start("worker1")
-    wait_until(lambda: all("is ready at" in cluster.log(it) for it in cluster.workers), "the site to grow")
-
-
-def test_a_sites_only_machine_is_waited_for_if_its_disk_was_sick_before_there_was_a_larger_site(tmp_path):
-    """It would accept a backup from that time, and start the cluster on it."""
-    with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
-        job = solve_and_leave_one_machine_at_each_site(cluster)
-        sicken_lineage(cluster, "worker2", os.mkfifo)
-        grow_the_first_site(cluster)
-        assert cluster.run("delete", "--job", job, "--patience", 5).status == 1
-        cluster.stop("worker2")
-        wait_until(lambda: cluster.answer("/v1/jobs", cluster.apis[0]) == 200, "the larger site to go on without it")
-
-
-def test_nor_does_it_start_the_cluster_on_a_backup_from_then_if_it_has_restarted_meanwhile(tmp_path):
-    def answer():
-        return cluster.answer(f"/v1/jobs/{job}", cluster.apis[2])
-
-    with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
-        job = solve_and_leave_one_machine_at_each_site(cluster)
-        draft = sicken_lineage(cluster, "worker2", os.mkfifo)
-        cluster.back_up()
-        grow_the_first_site(cluster)
-        cluster.stop("worker2")
-        start_far_site(cluster)
-        wait_until(lambda: "leading site far" in cluster.log("worker2"), "it to lead again")
-        is_confirmed = cluster.run("delete", "--job", job, "--patience", 20).status == 0
-
-        cluster.stop(*cluster.workers)
-        draft.unlink()
-        cluster.restore()
-        worker = cluster.start("worker2", site="far")
-        wait_until(lambda: worker.poll() or AWAITING in cluster.log("worker2") or answer() == 200, "it to decide")
-        assert not (is_confirmed and answer() == 200)
 
 
 def forget(cluster, name):
@@ -236,47 +200,32 @@ def start_and_await(cluster, name, **place):
     wait_until(lambda: "is ready at" in cluster.log(name), "it to start")
 
 
-def sicken_once_up_to_date(cluster, name):
-    lineage = cluster.data(name) / "lineage.json"
-    wait_until(
-        lambda: lineage.exists() and json.loads(lineage.read_text())["lineage"] == cluster.lineage(), "it to catch up"
-    )
-    return sicken_lineage(cluster, name, os.mkfifo)
+def sicken_once_up_to_date(cluster, *names):
+    """Returns what hangs the last one's disk."""
 
+    def has_caught_up(name):
+        lineage = cluster.data(name) / "lineage.json"
+        return lineage.exists() and json.loads(lineage.read_text())["lineage"] == cluster.lineage()
 
-def test_it_is_waited_for_too_if_the_larger_site_shrank_and_grew_again_while_it_was_stopped(tmp_path):
-    with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
-        job = solve_and_add_a_site(cluster)
-        draft = sicken_once_up_to_date(cluster, "worker2")
-        cluster.stop("worker2")
-        forget(cluster, "worker1")
-        start_and_await(cluster, "worker1")
-        start_far_site(cluster)
-        wait_until(lambda: "leading site far" in cluster.log("worker2"), "it to lead again")
-        assert cluster.run("delete", "--job", job, "--patience", 8).status == 1
-
-        cluster.stop("worker2")
-        draft.unlink()
-        start_far_site(cluster)
-        wait_until(lambda: cluster.answer("/v1/jobs", cluster.apis[2]) == 200, "its mended disk to catch up")
+    wait_until(lambda: all(map(has_caught_up, names)), "them to catch up")
+    return [sicken_lineage(cluster, name, os.mkfifo) for name in names][-1]
 
 
 @pytest.mark.parametrize(("sick", "before", "after"), [(1, 1, 3), (1, 2, 3), (2, 3, 5)])
-def test_sick_machines_that_could_start_the_cluster_are_still_waited_for_once_their_site_has_grown(
-    tmp_path, sick, before, after
-):
+def test_sick_machines_with_most_votes_are_still_waited_for_once_their_site_has_grown(tmp_path, sick, before, after):
     with BackedUp(tmp_path, "--sites=1", f"--workers={after}") as cluster:
-        cluster.run("load", "basin:side=20").json()
-        job = cluster.run("submit", "basin", "--wait").json()["id"]
+        job = solve(cluster)
         for name in cluster.workers[before:]:
             forget(cluster, name)
+        wait_until(lambda: set(cluster.voters(2 * sick - 1)) <= set(cluster.workers[:before]), "the rest to vote")
         wait_until(lambda: cluster.answer(f"/v1/jobs/{job}", cluster.apis[0]) == 200, "the rest to go on")
-        for name in cluster.workers[:sick]:
-            sicken_once_up_to_date(cluster, name)
+        victims = cluster.voters()[:sick]
+        sicken_once_up_to_date(cluster, *victims)
         for name in cluster.workers[before:]:
             start_and_await(cluster, name)
         assert cluster.run("delete", "--job", job, "--patience", 8).status == 1
-        cluster.stop(*cluster.workers[:sick])
+        for name in victims:
+            forget(cluster, name)
         wait_until(lambda: cluster.answer("/v1/jobs", cluster.apis[-1]) == 200, "the others to go on without them")
 
 
@@ -288,10 +237,10 @@ def test_it_is_still_passed_over_after_the_larger_site_has_changed_a_machine_and
         sicken_once_up_to_date(cluster, "worker2")
         cluster.run("submit", "basin", "--night", 1, "--wait").json()
         start_and_await(cluster, "worker3")
-        forget(cluster, "worker1")
+        cluster.run("drain", "worker1").json()
         cluster.stop(*cluster.workers)
-        cluster.start("worker0"), cluster.start("worker3"), cluster.start("worker2", site="far")
-        wait_until(lambda: "leading site far" in cluster.log("worker2"), "it to lead again")
+        cluster.start("worker0"), cluster.start("worker3"), cluster.start("worker2", site="site1")
+        wait_until(lambda: "leading site site1" in cluster.log("worker2"), "it to lead again")
         cluster.run("delete", "--job", job, "--patience", 30).json()
 
 
@@ -301,7 +250,7 @@ def test_a_machine_that_returns_from_being_forgotten_lets_a_sick_one_be_passed_o
         with cluster.paused("worker2"):
             wait_until(lambda: cluster.run("forget", "worker2").status == 0, "it to be forgotten")
         wait_until(lambda: "back on the roster" in cluster.log("worker2"), "it to return")
-        await_news_of_the_growth(cluster, "worker0")
+        cluster.run("submit", "basin", "--night", 1, "--wait").json(), cluster.voters(3)
         sicken_once_up_to_date(cluster, "worker0")
         cluster.run("delete", "--job", job, "--patience", 30).json()
 
@@ -312,9 +261,14 @@ def solve(cluster):
 
 
 def solve_and_leave_a_pair(cluster):
+    """Its voter is worker0."""
     job = solve(cluster)
     forget(cluster, "worker2")
     shutil.rmtree(cluster.data("worker2"))
+    if cluster.voters(1) != ["worker0"]:
+        # A disk that was slow just then is not chosen, and only a drain moves the vote of a pair.
+        start_and_await(cluster, "worker2"), cluster.voters(3)
+        return solve_and_leave_a_pair(cluster)
     wait_until(lambda: cluster.answer(f"/v1/jobs/{job}", cluster.apis[0]) == 200, "the pair to go on")
     return job
 
@@ -324,13 +278,12 @@ def await_living_workers(cluster, count):
 
 
 def takes_back_a_deletion(cluster, job, name, **place):
-    """Whether it is confirmed, and this worker, whose disk hangs until then, serves the job from the backup."""
+    """Whether this worker, whose disk hangs until the deletion is confirmed, serves the job from the backup."""
 
     def answer():
         return cluster.answer(f"/v1/jobs/{job}", cluster.apis[cluster.workers.index(name)])
 
-    if cluster.run("delete", "--job", job, "--patience", 8).status != 0:
-        return False
+    cluster.run("delete", "--job", job).json()
     cluster.stop(*cluster.workers)
     (cluster.data(name) / "lineage.part").unlink()
     cluster.restore()
@@ -339,68 +292,52 @@ def takes_back_a_deletion(cluster, job, name, **place):
     return answer() == 200
 
 
-def test_a_sick_disk_is_waited_for_if_another_machine_was_off_the_roster_however_briefly(tmp_path):
-    with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
-        job = solve(cluster)
-        sicken_once_up_to_date(cluster, "worker1")
-        (address,) = (it["id"] for it in roster(cluster).values() if it["machine"] == "worker2")
-        # Its lead never misses it, as when it returns just after `forget`.
-        assert cluster.call("DELETE", f"/v1/workers/{address}")[0] == 200
-        cluster.back_up()
-        wait_until(lambda: "back on the roster" in cluster.log("worker2"), "it to return")
-        await_news_of_the_growth(cluster, "worker0")
-        assert not takes_back_a_deletion(cluster, job, "worker1")
+def take_another_off_the_roster_briefly(cluster):
+    job = solve(cluster)
+    sicken_once_up_to_date(cluster, "worker1")
+    (address,) = (it["id"] for it in roster(cluster).values() if it["machine"] == "worker2")
+    # Its lead never misses it, as when it returns just after `forget`.
+    assert cluster.call("DELETE", f"/v1/workers/{address}")[0] == 200
+    cluster.back_up()
+    wait_until(lambda: "back on the roster" in cluster.log("worker2"), "it to return")
+    return job
 
 
-def test_a_sick_one_of_a_pair_is_waited_for_though_it_got_a_new_address_as_a_third_joined(tmp_path):
-    with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
-        job = solve_and_leave_a_pair(cluster)
-        sicken_once_up_to_date(cluster, "worker1")
-        cluster.stop(*cluster.workers)
-        cluster.back_up()
-        start_all_with_a_third(cluster, listen="127.0.0.1:0")
-        assert not takes_back_a_deletion(cluster, job, "worker1", listen="127.0.0.1:0")
+def let_a_second_site_come_and_go(cluster):
+    job = solve_and_leave_a_pair(cluster)
+    sicken_once_up_to_date(cluster, "worker1")
+    cluster.back_up()
+    cluster.stop("worker1")
+    start_far_site(cluster)
+    wait_until(lambda: "leading site site1" in cluster.log("worker2"), "it to lead")
+    forget(cluster, "worker2")
+    # So that no lead remembers that site.
+    cluster.stop("worker0")
+    start_and_await(cluster, "worker0"), start_and_await(cluster, "worker1")
+    await_living_workers(cluster, 2)
+    return job
 
 
-def start_all_with_a_third(cluster, **place_of_the_sick):
-    """Nothing is confirmed until they have all joined."""
-    joined = {it["id"] for it in roster(cluster).values() if it["joining"]}
-    newcomers = [cluster.start("worker2"), cluster.start("worker1", **place_of_the_sick)]
-    wait_until(
-        lambda: (
-            sum(bool(it["joining"]) and it["id"] not in joined for it in roster(cluster).values()) == len(newcomers)
-        ),
-        "them to join",
-    )
-    start_and_await(cluster, "worker0")
-    await_living_workers(cluster, 3)
+def restart_a_larger_site_while_it_is_stopped(cluster):
+    job = solve_and_add_a_site(cluster)
+    sicken_once_up_to_date(cluster, "worker2")
+    cluster.stop("worker2")
+    forget(cluster, "worker1")
+    cluster.back_up()
+    start_and_await(cluster, "worker1")
+    start_far_site(cluster)
+    wait_until(lambda: "leading site site1" in cluster.log("worker2"), "it to lead again")
+    return job
 
 
-def test_a_sick_one_of_a_pair_is_waited_for_though_a_second_site_came_and_went(tmp_path):
-    with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
-        job = solve_and_leave_a_pair(cluster)
-        sicken_once_up_to_date(cluster, "worker1")
-        cluster.back_up()
-        cluster.stop("worker1")
-        start_far_site(cluster)
-        wait_until(lambda: "leading site far" in cluster.log("worker2"), "it to lead")
-        forget(cluster, "worker2")
-        # So that no lead remembers that site.
-        cluster.stop("worker0")
-        start_and_await(cluster, "worker0"), start_and_await(cluster, "worker1")
-        await_living_workers(cluster, 2)
-        assert not takes_back_a_deletion(cluster, job, "worker1")
-
-
-def upgrade_a_pair_as_it_grows(cluster):
+def move_the_sick_one_of_a_pair_as_a_third_joins(cluster):
     job = solve_and_leave_a_pair(cluster)
     sicken_once_up_to_date(cluster, "worker1")
     cluster.stop(*cluster.workers)
-    # As an earlier build leaves the roster.
-    for key, worker in roster(cluster).items():
-        cluster.put(key, json.dumps(worker | {"joining": None}))
     cluster.back_up()
-    start_all_with_a_third(cluster)
+    start_and_await(cluster, "worker2"), start_and_await(cluster, "worker1", listen="127.0.0.1:0")
+    start_and_await(cluster, "worker0")
+    await_living_workers(cluster, 3)
     return job
 
 
@@ -418,7 +355,7 @@ def add_an_empty_disk_that_hangs(cluster):
     wait_until(lambda: cluster.run("doctor").status == 0, "the pair to have all the copies")
     with cluster.paused("etcd0"):
         cluster.start("worker2")
-        wait_until((cluster.data("worker2") / "blobs").exists, "its folder")
+        wait_until((cluster.data("worker2") / "lineage.json").exists, "its folder")
         sicken_lineage(cluster, "worker2", os.mkfifo)
     await_living_workers(cluster, 3)
     cluster.back_up()
@@ -427,13 +364,12 @@ def add_an_empty_disk_that_hangs(cluster):
 
 def forget_another_just_before(cluster):
     job = solve_and_add_a_site(cluster)
-    await_news_of_the_growth(cluster, "worker2")
     sicken_once_up_to_date(cluster, "worker2")
     cluster.run("submit", "basin", "--night", 1, "--wait").json()
-    cluster.stop("worker1")
-    wait_until(lambda: cluster.answer(f"/v1/jobs/{job}", cluster.apis[0]) == 200, "the rest to go on")
     forget(cluster, "worker1")
     cluster.back_up()
+    # The other two voters are needed, since the third is sick.
+    start_and_await(cluster, "worker1")
     return job
 
 
@@ -460,10 +396,10 @@ def assert_the_backup_does_no_harm(cluster, name, held, lost_numbers):
 @pytest.mark.parametrize(
     ("stage", "sick", "site"),
     [
-        (upgrade_a_pair_as_it_grows, "worker1", "site0"),
+        (move_the_sick_one_of_a_pair_as_a_third_joins, "worker1", "site0"),
         (give_the_sick_one_of_a_pair_another_worker, "worker1", "site0"),
         (add_an_empty_disk_that_hangs, "worker2", "site0"),
-        (forget_another_just_before, "worker2", "far"),
+        (forget_another_just_before, "worker2", "site1"),
     ],
 )
 def test_a_disk_that_was_passed_over_and_starts_alone_on_a_backup_loses_no_file_and_repeats_no_number(
@@ -471,18 +407,20 @@ def test_a_disk_that_was_passed_over_and_starts_alone_on_a_backup_loses_no_file_
 ):
     with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
         job = stage(cluster)
-        # A deletion that waits for the sick disk is not confirmed, and then there is nothing to take back.
-        if cluster.run("delete", "--job", job, "--patience", 8).status == 0:
-            go_on_and_restore(cluster, job, sick, lambda: cluster.start(sick, site=site))
+        cluster.run("delete", "--job", job).json()
+        assert not go_on_and_restore(cluster, job, sick, lambda: cluster.start(sick, site=site))
 
 
 @pytest.mark.parametrize(
     ("stage", "sick", "site"),
     [
-        (upgrade_a_pair_as_it_grows, "worker1", "site0"),
+        (move_the_sick_one_of_a_pair_as_a_third_joins, "worker1", "site0"),
         (give_the_sick_one_of_a_pair_another_worker, "worker1", "site0"),
         (add_an_empty_disk_that_hangs, "worker2", "site0"),
-        (forget_another_just_before, "worker2", "far"),
+        (forget_another_just_before, "worker2", "site1"),
+        (take_another_off_the_roster_briefly, "worker1", "site0"),
+        (let_a_second_site_come_and_go, "worker1", "site0"),
+        (restart_a_larger_site_while_it_is_stopped, "worker2", "site1"),
     ],
 )
 def test_nor_does_it_take_back_a_deletion(tmp_path, stage, sick, site):
@@ -494,18 +432,15 @@ def test_a_job_that_had_ended_is_served_while_later_changes_wait_for_a_sick_disk
     with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
         kept = solve_and_leave_a_pair(cluster)
         deleted = cluster.run("submit", "basin", "--night", 1, "--wait").json()["id"]
-        sicken_once_up_to_date(cluster, "worker1")
+        sicken_once_up_to_date(cluster, "worker0")
         start_and_await(cluster, "worker2")
         await_living_workers(cluster, 3)
         assert cluster.run("delete", "--job", deleted, "--patience", 5).status == 1
-        for api in cluster.apis[0::2]:
+        for api in cluster.apis[1:]:
             assert [cluster.answer(f"/v1/jobs/{job}", api) for job in (kept, deleted)] == [200, 503]
         cluster.run("fetch", kept, "--out", tmp_path / "x.npy", "--patience", 20).json()
 
 
-@pytest.mark.xfail(
-    strict=True, reason="J88: a machine that can write nothing anywhere could start the cluster alone on a backup"
-)
 def test_a_pair_with_a_sick_disk_confirms_changes_once_it_has_grown(tmp_path):
     with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
         job = solve_and_leave_a_pair(cluster)
@@ -516,12 +451,11 @@ def test_a_pair_with_a_sick_disk_confirms_changes_once_it_has_grown(tmp_path):
 
 
 @pytest.mark.parametrize("grows", [False, True], ids=["a pair", "grown"])
-def test_a_sick_disk_is_passed_over_if_its_machine_has_another_and_still_no_backup_fools_it(tmp_path, grows):
+def test_a_sick_disk_of_a_pair_is_passed_over_and_still_no_backup_fools_it(tmp_path, grows):
     with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
         job = solve_and_leave_a_pair(cluster)
         wait_until(lambda: cluster.run("doctor").status == 0, "the pair to have all the copies")
         draft = sicken_once_up_to_date(cluster, "worker1")
-        (annexes := cluster.authority.with_name("lineages")).unlink()
         cluster.back_up()
         if grows:
             start_and_await(cluster, "worker2")
@@ -532,11 +466,13 @@ def test_a_sick_disk_is_passed_over_if_its_machine_has_another_and_still_no_back
         cluster.stop(*cluster.workers)
         draft.unlink()
         cluster.restore()
-        assert FORGOTTEN in cluster.refusal("worker1")
+        cluster.start("worker1")
+        wait_until(lambda: AWAITING in cluster.log("worker1"), "it to wait")
+        assert cluster.answer(f"/v1/jobs/{job}", cluster.apis[1]) == 503
+        cluster.stop("worker1")
         cluster.restore("true")
         cluster.up().json()
         assert job not in [it["id"] for it in cluster.run("jobs").json()]
-        wait_until(lambda: not any(annexes.glob("*.json")), "the mended disk to catch up")
 
 
 def go_on_and_restore(cluster, deleted, sick, start):
@@ -587,7 +523,7 @@ def test_a_site_deletes_nothing_on_the_word_of_one_that_was_down(tmp_path):
         assert blobs <= contents(folder).keys()
 
         cluster.restore("true")
-        lineage.unlink()
+        lineage.write_text(before_the_backup)
         cluster.start("worker0"), cluster.start("worker1")
         wait_until(lambda: cluster.answer(f"/v1/jobs/{job}", cluster.apis[0]) == 200, "the site to go on")
         assert cluster.run("verify", job).json()["verified"]
@@ -595,17 +531,17 @@ def test_a_site_deletes_nothing_on_the_word_of_one_that_was_down(tmp_path):
         wait_until(lambda: not any((folder / path).exists() for path in newer), "it to delete again")
 
 
-def test_nor_does_one_that_follows_a_site_which_was_down_onto_a_backup(tmp_path):
+def test_nothing_is_confirmed_while_a_site_is_down_and_a_disk_hangs_and_those_two_lose_no_file_on_a_backup(tmp_path):
     def start():
         start_far_site(cluster)
-        wait_until(lambda: cluster.answer(f"/v1/jobs/{job}", cluster.apis[2]) == 200, "that site to accept the backup")
+        wait_until(lambda: AWAITING in cluster.log("worker2") + cluster.log("worker3"), "that site to wait")
         worker = cluster.start("worker1")
-        wait_until(lambda: cluster.answer(f"/v1/jobs/{job}", cluster.apis[1]) == 200, "the sick one to follow")
+        wait_until(lambda: cluster.answer(f"/v1/jobs/{job}", cluster.apis[1]) == 200, "the two to accept the backup")
         return worker
 
     with BackedUp(tmp_path, "--sites=1", "--workers=4") as cluster:
         job = solve_and_add_a_site_that_is_down(cluster)
-        sicken_lineage(cluster, "worker1", os.mkfifo)
+        sicken_once_up_to_date(cluster, "worker1")
         cluster.back_up()
-        cluster.run("delete", "--job", job).json()
+        assert cluster.run("delete", "--job", job, "--patience", 8).status == 1
         assert go_on_and_restore(cluster, job, "worker1", start)

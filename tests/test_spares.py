@@ -276,7 +276,9 @@ def test_a_result_on_a_model_that_workers_made_survives_as_many_machines_as_any(
         jobs = [cluster.run("submit", name, "--wait").json() for name in ("basin", "isles")]
         before = [cluster.fetched(job) for job in jobs]
         wait_until(lambda: all(cluster.survives(job).get("machines") == machines for job in jobs), "the spares")
-        cluster.destroy(sorted(cluster.holders(jobs[1]["model"] + 1)[0])[:machines])
+        cluster.destroy(victims := sorted(cluster.holders(jobs[1]["model"] + 1)[0])[:machines])
+        for name in victims:  # which may have been most of the voters
+            wait_until(lambda name=name: cluster.run("forget", name).status == 0, "it to be forgotten")
         assert [cluster.fetched(job) for job in jobs] == before
 
 
@@ -332,5 +334,6 @@ def test_no_other_version_crosses_while_the_right_one_is_on_a_silent_disk(tmp_pa
         assert not cluster.survives(job).get("site")
         cluster.up().json()
         cluster.await_spares([job])
-        cluster.destroy(cluster.at(cluster.site_of(silent)))
+        cluster.destroy(cluster.at(lost := cluster.site_of(silent)))
+        wait_until(lambda: cluster.run("forget", f"site{lost}").status == 0, "it and its votes to be forgotten")
         assert cluster.fetched(job) == before

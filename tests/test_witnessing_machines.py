@@ -1,16 +1,21 @@
 """What a site's own machines must have on their disks before a client is told, and before anything is deleted."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 
 from backed_up_cluster import BackedUp
 from lab import wait_until
 from one_site import OneSite
 
 
-def test_one_sick_disk_on_each_machine_stops_nothing_and_those_workers_cannot_start_the_cluster(tmp_path):
+def test_a_sick_disk_on_each_machine_stops_nothing_if_the_voter_is_well_and_those_workers_cannot_start_the_cluster(
+    tmp_path,
+):
     with OneSite(tmp_path, "aabb") as site:
         site.solve()
-        sick, well = site.workers[0::2], site.workers[1::2]
+        (voter,) = wait_until(lambda: len(voters := site.view().get("voters", [])) == 1 and voters, "a pair's voter")
+        (well,) = (worker for worker in site.workers if worker.id == voter["id"])
+        sick = [next(it for it in site.workers if it.machine == machine and it is not well) for machine in "ab"]
         for worker in sick:
             worker.sicken_disk("aborted")
         job = site.run("submit", "basin", "--night", 1, "--wait").json()
@@ -21,8 +26,8 @@ def test_one_sick_disk_on_each_machine_stops_nothing_and_those_workers_cannot_st
         waits = sum(worker.log().count("waiting for more machines") for worker in sick)
         site.start(*sick)
         wait_until(lambda: sum(it.log().count("waiting for more machines") for it in sick) > waits, "them to wait")
-        assert site.call("GET", f"/v1/jobs/{job['id']}")[0] == 503
-        site.start(well[0])
+        assert site.call("GET", f"/v1/jobs/{job['id']}", api=f"https://{sick[0].api}")[0] == 503
+        site.start(well)
         assert site.run("status", job["id"]).json()["state"] == "converged"
 
 
@@ -111,10 +116,43 @@ def test_a_worker_that_drains_hands_over_what_an_accepted_backup_lacks(tmp_path)
 def test_a_worker_is_drained_after_a_restart_without_another_if_etcd_knows_all_that_it_has(tmp_path):
     with BackedUp(tmp_path, "--sites=1", "--workers=4") as cluster:
         cluster.stop("worker2", "worker3")
+        before_the_load = (lineage := cluster.data("worker1") / "lineage.json").read_text()
         cluster.run("load", "basin:side=20").json()
         cluster.stop(*cluster.workers)
-        (cluster.data("worker1") / "lineage.json").unlink()
+        lineage.write_text(before_the_load)
         assert any((cluster.data("worker1") / "blobs").iterdir())
         for name in cluster.workers[1:]:
             cluster.start(name)
         cluster.run("drain", "worker1").json()
+
+
+def test_reads_that_wait_for_a_backup_to_be_accepted_do_not_get_its_later_results_deleted(tmp_path):
+    def files():
+        return set((cluster.data("worker1") / "blobs").glob(f"{newer['snapshot']}-*"))
+
+    def read_until_answered(api):
+        wait_until(lambda: cluster.answer("/v1/jobs", api) == 200, "the backup to be accepted")
+
+    with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
+        cluster.stop("worker2")
+        cluster.run("load", "basin:side=20").json()
+        older = cluster.run("submit", "basin", "--night", 1, "--wait").json()
+        cluster.run("load", "cube:side=4").json()
+        lineage = cluster.data("worker1") / "lineage.json"
+        wait_until(lambda: json.loads(lineage.read_text())["lineage"] == cluster.lineage(), "it to hear of the load")
+        before_the_backup = lineage.read_text()
+        cluster.back_up()
+        newer = cluster.run("submit", "basin", "--night", 2, "--wait").json()
+        result = files()
+
+        cluster.stop(*cluster.workers)
+        lineage.write_text(before_the_backup)
+        cluster.restore()
+        with ThreadPoolExecutor() as pool:
+            reads = pool.map(read_until_answered, cluster.apis[1:] * 2)
+            cluster.start("worker1"), cluster.start("worker2")
+            list(reads)
+        cluster.run("delete", "--job", older["id"]).json()
+        blobs = cluster.data("worker1") / "blobs"
+        wait_until(lambda: not any(blobs.glob(f"{older['snapshot']}-*")), "the room to be freed")
+        assert result and files() == result

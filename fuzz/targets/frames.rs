@@ -67,6 +67,8 @@ impl Cluster {
                 scrub_interval: 100 * TICK,
                 recent_jobs: Config::RECENT_JOBS, one_job_at_a_time: false, relocate_after: Some(std::time::Duration::MAX), folder: Default::default(), nonce: index.into(),
                 started_at: Default::default(), remembers_since: None, inode: None,
+ voter_ids: Vec::new(),
+ store_distance: Default::default(),
             };
             Worker::new(config, Vec::new(), Lineage::default())
         };

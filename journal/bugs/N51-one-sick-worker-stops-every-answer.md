@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: an independent review of the fix of [X9](X9-confirmation-told-before-it-is-remembered.md).
 
-Tests: `tests/test_witnessing_machines.py::test_one_sick_disk_on_each_machine_stops_nothing_and_those_workers_cannot_start_the_cluster`,
+Tests: `tests/test_witnessing_machines.py::test_a_sick_disk_on_each_machine_stops_nothing_if_the_voter_is_well_and_those_workers_cannot_start_the_cluster`,
 `tests/test_witnessing_machines.py::test_a_cluster_starts_although_its_workers_have_changed_their_addresses`
 
 **How it showed.** Each machine had two workers. With one disk read-only in a cluster of two machines, or one hung on each of two machines of three, `submit` and `jobs` were refused until they gave up.
@@ -19,3 +19,5 @@ A first form of this took a worker's former address for a second worker, so that
 As before, a cluster of two machines gives no answer while two workers of one machine, or its only one, cannot write and are left running.
 
 **Attempt to break it.** An independent review hung one disk on each of three machines of two workers. A job ended, and verified after a restart without one of the machines. It mended the case of a site's only machine as [N58](N58-a-sites-only-machine-stopped-every-answer.md).
+
+**Since then.** [One majority of voters](../one-majority.md) has replaced the rules that this page tells of, and its tests hold that.

@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: an independent review of the fix of [X9](X9-confirmation-told-before-it-is-remembered.md).
 
-Tests: `tests/test_passing_over_disks.py::test_a_sites_only_machine_is_not_waited_for_and_does_not_start_the_cluster_on_a_backup`, `tests/test_passing_over_disks.py::test_a_sites_only_machine_is_waited_for_if_its_disk_was_sick_before_there_was_a_larger_site`
+Tests: `tests/test_passing_over_disks.py::test_a_sites_only_machine_is_not_waited_for_and_does_not_start_the_cluster_on_a_backup`, `tests/test_passing_over_disks.py::test_sick_machines_with_most_votes_are_still_waited_for_once_their_site_has_grown`
 
 **How it showed.** One site had two machines and the model, and another had one machine, whose disk became read-only. After the next `submit`, that and `jobs` were refused until they gave up. On `9350df9` the job ended within a second.
 
@@ -27,3 +27,5 @@ A third review checked the second's change to the tests. The second test's stagi
 
 **Why a lone machine cannot vouch again**, as it did on `9350df9`, which had no wait. A backup is made, its disk hangs, and a deletion is confirmed without it. Everything stops, the backup is put back, and it starts alone.
 That leaves the same bytes as a stop before the deletion, with etcd as it was. If it goes on in the second case, it takes back the deletion in the first. So either every answer waits for its disk, or a restart waits for another site.
+
+**Since then.** [One majority of voters](../one-majority.md) has replaced the rules that this page tells of, and its tests hold that.

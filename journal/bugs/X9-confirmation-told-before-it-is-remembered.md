@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: the independent review of object stores and a restored etcd at `9350df9`.
 
-Tests: `tests/test_backups.py::test_a_client_hears_of_nothing_that_no_workers_disk_has`, `crates/simulator/src/story/scenes/identity.rs::an_end_is_witnessed_only_once_it_is_on_every_disk`, `tests/test_backups.py::test_a_worker_whose_disk_was_sick_takes_back_nothing_that_a_client_was_told`,
+Tests: `tests/test_backups.py::test_a_client_hears_of_nothing_that_no_workers_disk_has`, `crates/simulator/src/story/scenes/identity.rs::an_end_is_witnessed_only_once_most_voters_have_it_in_their_lineages_and_their_replicas`, `tests/test_backups.py::test_a_worker_whose_disk_was_sick_takes_back_nothing_that_a_client_was_told`,
 `tests/test_passing_over_disks.py::test_a_worker_that_was_not_waited_for_does_nothing_with_a_backup_until_others_have_started`, `tests/test_passing_over_disks.py::test_a_deletion_is_confirmed_though_no_disk_can_take_a_new_file`,
 `tests/test_passing_over_disks.py::test_a_cluster_starts_without_one_machine_and_without_more_once_they_are_forgotten`, `crates/simulator/src/story/scenes/identity.rs::a_worker_whose_disk_hung_waits_for_the_others_before_it_trusts_the_store`,
 `tests/test_passing_over_disks.py::test_a_cluster_starts_with_most_of_a_sites_machines_and_until_then_does_not_blame_etcd`, `crates/simulator/src/story/scenes/identity.rs::nothing_is_witnessed_while_most_of_a_sites_disks_hang`,
@@ -157,3 +157,5 @@ The changed test of the return is as strict as before: it fails on `a0f5a2d9`, a
 
 **Independent attempt.** A cluster that `c3f1440b` had filled, with archived, audited and bounded results, simulations and batches, was upgraded and filled further. It was then given a backup from before or after the upgrade, with no `lineage.json` left on any disk.
 It worked on through a full restart and a rolling one. No file went, and no job's number came twice. With the true etcd back, every result was the same to the bit, also after `delete --unclaimed`. Deleting everything left no file.
+
+**Since then.** [One majority of voters](../one-majority.md) has replaced the rules that this page tells of, and its tests hold that.

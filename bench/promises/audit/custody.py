@@ -13,7 +13,7 @@ from .newer import granted
 LARGEST_ERROR = 1e-5
 """Of a head that was solved to the default tolerance, in metres."""
 
-forgery("DL4", "DL5", "QA1", "QA3", "FI1", "FI2", "US11", "RB13")(a_wrong_request_is_granted)
+forgery("DL4", "DL5", "QA1", "QA3", "FI1", "FI2", "US11", "RB13", "RB14")(a_wrong_request_is_granted)
 forgery("CP17", "RB12")(an_errand_fails)
 
 

@@ -273,7 +273,7 @@ def dwindling(run):
     if faults.drains(leaver):
         leaver.wipe()
     leaver.start()
-    # An empty folder that has yet to join would found a new cluster in an empty etcd: W30.
+    # An empty folder has no vote until it has joined.
     while not any(
         it["machine"] == leaver.name and it["alive"] and not it["draining"] for it in faults.view(60)["workers"]
     ):

@@ -19,7 +19,7 @@ ENDED = ("converged", "not-certified", "cancelled")
 REFUSALS = ("invalid", "not-found", "conflict", "too-large", "unauthorized", "failed", "forbidden", "stale", "defect")
 STATUSES = {"invalid": 400, "unauthorized": 401, "not-found": 404, "conflict": 409, "upload-expired": 410}
 STATUSES |= {"unavailable": 503, "storage": 507, "too-large": 413, "forbidden": 403, "stale": 428, "defect": 500}
-MUST_BE_REFUSED = ("DL4", "DL5", "QA1", "QA3", "FI1", "FI2", "US11", "RB13")
+MUST_BE_REFUSED = ("DL4", "DL5", "QA1", "QA3", "FI1", "FI2", "US11", "RB13", "RB14")
 LARGEST_EXACT = 100_000
 CHECKS = []
 Function = TypeVar("Function", bound=Callable[..., object])

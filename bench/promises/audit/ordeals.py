@@ -1,12 +1,13 @@
 """The runs in which a result might be deleted, given up or called lost too soon."""
 
 import functools
+import subprocess
 import time
 from pathlib import Path
 from random import Random
 
 from . import rivals
-from .disasters import SMALL, brace, destroy, restore, start_afresh, wait_until_safe
+from .disasters import SMALL, begin, brace, destroy, restore, start_afresh, wait_until_safe
 from .scenarios import Run, scenario
 
 DELETING_ERRANDS = [rivals.nights_and_what_ifs, rivals.single_file, rivals.two_readers]
@@ -111,3 +112,33 @@ def last_replicas(run: Run) -> None:
         worker.data.with_suffix(".unmounted").rename(worker.data)
     restore(run)
     faults.note("mended", "etcd")
+
+
+@scenario(**SMALL)
+def put_back(run: Run) -> None:
+    """Under load, a site misses some changes. All of etcd is put back to before them, and only that site starts."""
+    rec, faults = run.rec, run.faults
+    begin(run)
+    faults.note("a site is away", *(behind := faults.site(run.dice.randrange(3))))
+    rec.avoided.update(behind)
+    faults.cut_power(behind)
+    for member in rec.etcd:
+        member.pause()
+    for member in rec.etcd:
+        subprocess.run(["cp", "-a", member.data, member.data.with_suffix(".old")], check=True)
+        member.resume()
+    run.users.add_token("carl", "reader")
+    time.sleep(5)
+    faults.note("etcd is rolled back", is_etcd_lost=True)
+    faults.cut_power(rec.etcd + rec.workers)
+    for member in rec.etcd:
+        member.wipe()
+        member.data.with_suffix(".old").rename(member.data)
+    for machine in rec.etcd + behind:
+        machine.start()
+    for _ in range(15):
+        rec.http("put-back", "GET", "/v1/tokens", via=run.dice.choice(behind), timeout=6, must_refuse="RB14")
+        time.sleep(0.5)
+    rec.avoided.clear()
+    restore(run)
+    faults.note("mended", "etcd", *behind)

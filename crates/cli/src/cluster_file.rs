@@ -93,6 +93,7 @@ fn port<const PORT: u16>() -> u16 {
 pub struct Whereabouts {
     pub site: String,
     pub machine: String,
+    pub has_etcd_at_its_site: bool,
     pub rack: Option<String>,
     pub off_site_mbit: Option<f64>,
     pub data: PathBuf,
@@ -166,6 +167,7 @@ impl ClusterFile {
         Ok(Whereabouts {
             site: site.into(),
             machine: machine.into(),
+            has_etcd_at_its_site: self.sites[site].etcd.is_some(),
             rack: self.sites[site].rack_of(machine).cloned(),
             off_site_mbit: self.off_site_mbit,
             data: self.data.join(machine).join(slot.to_string()),
@@ -280,6 +282,7 @@ mod tests {
         let expected = Whereabouts {
             site: "west".into(),
             machine: "here".into(),
+            has_etcd_at_its_site: true,
             rack: Some("top".into()),
             off_site_mbit: Some(80.0),
             data: "/var/data/here/3".into(),

@@ -14,6 +14,9 @@ pub const FORMAT: u32 = 12;
 /// The oldest that this build reads. It had its number only on disk.
 pub const OLDEST_FORMAT: u32 = 2;
 
+/// From this one on, the catalog names its [voters](freewheel_protocol::Voters).
+pub const FIRST_FORMAT_WITH_VOTERS: u32 = 12;
+
 pub fn check(format: u32, place: impl Display) -> Result<()> {
     if (OLDEST_FORMAT..=FORMAT).contains(&format) {
         return Ok(());

@@ -49,6 +49,10 @@ pub struct Config {
     pub inode: Option<u64>,
     /// How many confirmations the first [`Lineage`] on its disk had, if it has kept one ever since.
     pub remembers_since: Option<u64>,
+    /// The name by which its disk may be made a [voter](crate::Voters), and then those of the folders that it has taken
+    /// over. None if it has no disk.
+    pub voter_ids: Vec<crate::VoterId>,
+    pub store_distance: crate::StoreDistance,
     /// Drawn at random for each start.
     pub nonce: u64,
     /// In Unix time, by its machine's clock, which may be wrong. It only keeps numbers apart across a restore.
@@ -65,24 +69,20 @@ impl Config {
         self.id.is_guest()
     }
 
-    /// Writes its entry on the roster, if that still has this revision, and otherwise reads it.
-    pub fn enrolment(&self, revision: u64, step: crate::Enrolment) -> Transaction {
-        let (joining, roster, page) = match step {
-            crate::Enrolment::Glancing => (None, &[keys::SITES][..], Some(Page::first_of(keys::WORKERS))),
-            crate::Enrolment::Surveying => (None, &keys::ROSTER[..], None),
-            crate::Enrolment::Noting(joining) => (Some(joining), &[][..], None),
-        };
-        let Self { id, site, machine, api, folder, inode, .. } = self.clone();
-        let entry = crate::Registration { id, site, machine, api, folder, inode, joining };
-        let key = keys::worker(id);
-        let mut writes = vec![(key.clone(), Some(serde_json::to_vec(&entry).expect("it has a JSON form").into()))];
-        writes.extend(joining.map(|it| (keys::site(&self.site), Some(it.alone_until.to_string().into()))));
-        writes.push((keys::returning(id), None));
+    /// Its entry on the roster.
+    pub fn registration(&self) -> crate::Registration {
+        let Self { id, site, machine, api, folder, inode, voter_ids, store_distance, .. } = self.clone();
+        crate::Registration { id, site, machine, api, folder, inode, voter_ids, store_distance }
+    }
+
+    /// Writes that entry, if it still has this revision, and otherwise reads it.
+    pub fn enrolment(&self, revision: u64) -> Transaction {
+        let key = keys::worker(self.id);
+        let entry = crate::catalog::json(&self.registration());
         Transaction {
             guard: Some((key.clone(), revision)),
-            writes,
-            reads: [keys::SEATS, keys::LINEAGE].iter().chain(roster).copied().map(String::from).collect(),
-            page,
+            writes: vec![(key.clone(), Some(entry)), (keys::returning(self.id), None)],
+            reads: [keys::SEATS, keys::LINEAGE].map(String::from).into(),
             otherwise: vec![key],
             ..Transaction::default()
         }
@@ -116,8 +116,6 @@ pub enum Input {
     Lost(BlobName),
     /// A lineage with so many confirmations is synced on this worker's disk.
     Remembered(u64),
-    /// The disk is slow to take it, but it is synced in another place, which the worker also reads at its start.
-    RememberedElsewhere(u64),
     /// This is how far the replica of the catalog on its disk goes. Given at its start, and once for each
     /// [`Output::Replicate`]. A worker that is never given any keeps no replica.
     Replicated {

@@ -131,10 +131,11 @@ pub enum Request {
     },
     /// Deletes a batch that is over, with its jobs, its extracts and its models: [`Reply::Done`].
     DeleteBatch(SeriesId),
-    /// Waits until every worker that is well and in reach has synced a [`Lineage`](crate::Lineage) with so many
-    /// confirmations, and enough machines of each site: [`Reply::Done`]. Each of them will then refuse a backup of the
-    /// store that has fewer, and the rest wait for them.
+    /// Waits until most of the [voters](crate::Voters) have synced this version of the catalog: [`Reply::Done`].
     Witness(u64),
+    /// Asks most of the voters how far the catalog has come: [`Reply::Version`]. No client has been told of a later version
+    /// before this request, so a read of the store that has that version is not stale.
+    Vouch,
     /// [`Reply::Cluster`].
     Cluster,
     /// [`Reply::Losses`]. A silent site that is not among those with workers on the roster is gone for good.
@@ -181,6 +182,7 @@ impl Request {
         !matches!(
             if let Self::By(_, request) = self { request } else { self },
             Self::Witness(_)
+                | Self::Vouch
                 | Self::MayStore(_)
                 | Self::EndChore { .. }
                 | Self::Anticipate { .. }
@@ -365,6 +367,7 @@ pub enum Reply {
     Workers(Vec<WorkerView>, Vec<LinkView>),
     Locations(Vec<Location>),
     Safety(Safety),
+    Version(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -404,7 +407,7 @@ pub enum Refusal {
     /// As `Unavailable`, but the store has answered: it is the workers' disks that are waited for.
     #[error(
         "etcd answers, but too few workers have confirmed that their disks have what it says; it is safe to ask again. \
-         If this lasts, see `freewheel workers`: start the silent ones, and stop those whose disks are sick. \
+         If this lasts, see `freewheel workers`: most of the voters must run, on disks that are well. \
          `freewheel forget` only those that are gone for good, and none that refuses this etcd as a backup"
     )]
     Unwitnessed,
@@ -436,6 +439,8 @@ pub struct ClusterView {
     pub sites: Vec<SiteView>,
     /// Of each running job, by priority and then the largest first.
     pub activities: Vec<Activity>,
+    /// Each with whether its disk is there to vote.
+    pub voters: Vec<(crate::Voter, bool)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -47,8 +47,12 @@ fn a_backup_that_is_accepted_costs_no_file_and_gives_no_number_twice() {
 
 #[test]
 fn a_store_that_is_lost_is_restored_with_all_that_clients_were_told() {
-    let having =
-        ["stores restored from a replica", "stores restored from a backup", "sites passed over for their disks"];
+    let having = [
+        "stores restored from a replica",
+        "stores restored from a backup",
+        "sites passed over for their disks",
+        "stores put back",
+    ];
     assert_clean(simulate_lost_store, (0..24).collect(), &having);
 }
 

@@ -122,9 +122,8 @@ pub struct Restore {
     // See journal/complete-restores.md.
     #[arg(long, requires_all = ["backup", "accept_loss"])]
     prefer_backup: bool,
-    /// Restore nothing, but open etcd as it was before a restore that was refused. Only if etcd was never lost or put back
-    // Off by default: it gains the way back from a needless restore while a disk is missing. On an etcd that is out of
-    // date, the workers that wait would give stale answers. See journal/complete-restores.md.
+    /// Restore nothing, but open etcd as it was before a restore that was interrupted
+    // Off by default: it gains the way back from a needless restore, and restores nothing. See journal/complete-restores.md.
     #[arg(long, conflicts_with_all = ["backup", "accept_loss", "wait"])]
     cancel: bool,
 }
@@ -194,16 +193,10 @@ impl Restore {
 async fn cancel(Found { records, local, .. }: Found, output: Output) -> Result {
     let is_open = tokio::sync::Notify::new();
     let cancel = async {
-        records.cancel_restore().await?.map(|()| is_open.notify_one()).map_err(|why| {
-            Failure::failed(match why {
-                Uncancellable::HasBegunToFill => {
-                    "a restore has begun to fill etcd, and cannot be cancelled; run `freewheel restore` to finish it"
-                }
-                Uncancellable::Outdated => {
-                    "a worker knows of changes that etcd lacks, so etcd was lost or put back, and the restore cannot be \
-                     cancelled; run `freewheel restore` to finish it"
-                }
-            })
+        records.cancel_restore().await?.map(|()| is_open.notify_one()).map_err(|Uncancellable| {
+            Failure::failed(
+                "a restore has begun to fill etcd, and cannot be cancelled; run `freewheel restore` to finish it",
+            )
         })
     };
     match &local {
@@ -259,14 +252,8 @@ fn explain(obstacle: Obstacle) -> Failure {
         Obstacle::MayLose(survey) => Failure::failed(format!(
             "{}. So nothing was restored. Start any that are missing, with their disks mounted, and run this again. If \
              there are no more, add --accept-loss, which forgets them with all that only they hold, and revokes every \
-             named token. The workers wait until then{}",
+             named token",
             risk(&survey),
-            if survey.source == Source::Store && !survey.lacks_changes() {
-                ". If etcd was never lost or put back, they go on by themselves once all have come, or at once \
-                 after `freewheel restore --cancel`"
-            } else {
-                ""
-            }
         )),
         Obstacle::BackupHasForked => Failure::failed(
             "the backup has changes that the newest catalog lacks, as when an earlier restore has left them out. The two \
@@ -286,7 +273,7 @@ fn risk(survey: &Survey) -> String {
     let lacking = survey.lacks_changes().then(|| {
         if survey.has_forked() {
             "some workers have run on another history of the catalog".into()
-        } else if survey.is_recent() && survey.has_every_disk() {
+        } else if survey.is_recent() && survey.has_enough_disks() {
             format!(
                 "the newest replica lacks the last {lost}, of which no client was told unless a better replica is missing \
                  or damaged, or the disks were full"
@@ -295,6 +282,12 @@ fn risk(survey: &Survey) -> String {
             format!("the best copy of the catalog lacks the last {lost}")
         }
     });
+    let voters = Vec::from_iter(survey.absent_voters());
+    if !survey.best.voters.current.is_empty() {
+        let absent = format!("no disk came from {}, and most of the voters are needed", display::some_of(&voters));
+        return display::joined(lacking.into_iter().chain((!survey.has_enough_disks()).then_some(absent)))
+            .unwrap_or_default();
+    }
     let machines = survey.absent_machines();
     let named = (!machines.is_empty()).then(|| format!("no disk came from {}", display::some_of(&machines)));
     let silent = survey.silent_sites().into_iter().map(|(site, (offered, enrolled))| {
@@ -302,6 +295,6 @@ fn risk(survey: &Survey) -> String {
     });
     let workers = || format!("the disks of {} did not come", many(survey.absent_disks().max(1) as u64, "worker"));
     let absent = display::joined(named.into_iter().chain(silent)).unwrap_or_else(workers);
-    let absent = (!survey.has_every_disk()).then(|| format!("{absent}, and any one disk may know of later changes"));
+    let absent = (!survey.has_enough_disks()).then(|| format!("{absent}, and any one disk may know of later changes"));
     display::joined(lacking.into_iter().chain(absent)).unwrap_or_default()
 }

@@ -141,7 +141,8 @@ Examples:
   freewheel forget south
 
 No data is deleted, and a worker that returns is welcomed back. One that is drained is forgotten unasked.
-Of one that runs on a new disk while blocks are missing, only the former disk is forgotten.")]
+Of one that runs on a new disk while blocks or its vote are missing, only the former disk is forgotten.
+Once most of the catalog's voters are forgotten, the cluster goes on from what etcd has, up to date or not.")]
 pub struct Forget {
     /// A site's name, a machine's, or one worker's address
     workers: String,
@@ -152,11 +153,17 @@ pub struct Forget {
 impl Forget {
     pub async fn run(self, output: Output) -> Result {
         let client = self.connection.client()?;
-        let mut workers = client.cluster().await?.workers;
+        let freewheel_api::json::Cluster { workers, voters, .. } = client.cluster().await?;
         let losses = client.losses().await.unwrap_or_default();
-        let without_their_disks = BTreeSet::from_iter(losses.iter().flat_map(|loss| &loss.without_their_disks));
-        workers.retain(|worker| [&worker.site, &worker.machine, &worker.id].contains(&&self.workers));
-        workers.retain(|worker| !worker.alive || without_their_disks.contains(&worker.id));
+        let mut without_their_disks = BTreeSet::from_iter(losses.iter().flat_map(|loss| &loss.without_their_disks));
+        without_their_disks.extend(voters.iter().filter(|voter| !voter.present).map(|voter| &voter.id));
+        // A missing voter is known to the coordinator even while the lead of its site cannot list it.
+        let unlisted = voters.iter().filter(|voter| !voter.present && workers.iter().all(|it| it.id != voter.id));
+        let mut workers = Vec::from_iter(workers.iter().map(|it| ([&it.id, &it.site, &it.machine], it.alive)));
+        workers.extend(unlisted.map(|it| ([&it.id, &it.site, &it.machine], false)));
+        workers.retain(|(names, is_alive)| {
+            names.contains(&&self.workers) && (!is_alive || without_their_disks.contains(names[0]))
+        });
         if workers.is_empty() {
             return Err(Failure::bad_input(format!("no silent worker is {}; see `freewheel workers`", self.workers)));
         }
@@ -165,11 +172,11 @@ impl Forget {
             "some blocks have no copy in reach, and these workers may have the last; keep their disks, and see `freewheel doctor`",
         );
         warning.into_iter().for_each(display::warn);
-        let forgotten: Vec<_> = workers.iter().map(|worker| &worker.id).collect();
+        let forgotten: Vec<_> = workers.iter().map(|([id, ..], _)| id).collect();
         for batch in workers.chunks(FORGOTTEN_AT_ONCE) {
-            let forgetting = batch.iter().map(async |worker| match worker.alive {
-                true => client.forget_former_folders(&worker.id).await,
-                false => client.forget(&worker.id).await,
+            let forgetting = batch.iter().map(async |([id, ..], is_alive)| match is_alive {
+                true => client.forget_former_folders(id).await,
+                false => client.forget(id).await,
             });
             futures::future::try_join_all(forgetting).await?;
         }

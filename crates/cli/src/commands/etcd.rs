@@ -12,7 +12,7 @@ use freewheel_node::{
     Credentials,
     etcd::{
         Entrance, Member, SpentAnchors, admit_newcomer, check_returner, check_version, has_run_in, hold_back_a_copy,
-        is_a_copy, is_set_aside, make_room, replace_member,
+        is_a_copy, is_set_aside, make_room, replace_member, skip_san_flag,
     },
     gateways::{Forwarder, inside},
 };
@@ -84,7 +84,9 @@ impl Etcd {
             check_is_ours(member.client, &gateways, &credentials).await?;
         }
         let (entrance, members) = if self.replace {
-            if fs::read_dir(&folder).is_ok_and(|mut entries| !entries.all(|it| it.as_ref().is_ok_and(is_set_aside))) {
+            // The folder may be a new disk of its own.
+            let is_harmless = |entry: &fs::DirEntry| is_set_aside(entry) || entry.file_name() == "lost+found";
+            if fs::read_dir(&folder).is_ok_and(|mut entries| !entries.all(|it| it.as_ref().is_ok_and(is_harmless))) {
                 let folder = folder.display();
                 return Err(Failure::bad_input(format!(
                     "{folder} is not empty; stop that member and move it away first"
@@ -118,7 +120,7 @@ async fn escort(mut etcd: process::Command, member: &Member, members: &[Member],
     let proxy = proxy.trying_to("listen for etcd's calls")?;
     etcd.env("HTTPS_PROXY", proxy.proxy_url()).env("NO_PROXY", inside(member.client).ip().to_string());
     // A peer still needs its certificate, but calls from the address of a gateway or a firewall, which that does not name.
-    etcd.arg("--experimental-peer-skip-client-san-verification");
+    etcd.arg(skip_san_flag(&version_of(Path::new(etcd.get_program()))?.unwrap_or_default()));
     // SAFETY: between the fork and the exec it makes one system call, and touches no memory.
     unsafe { etcd.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
     let mut terminate = signal(SignalKind::terminate()).trying_to("listen for SIGTERM")?;
@@ -147,13 +149,14 @@ pub fn find_etcd() -> Result<PathBuf> {
     let found = env::split_paths(&path).chain(checkout).map(|folder| folder.join("etcd")).find(|etcd| etcd.is_file());
     let etcd =
         found.ok_or(Failure::failed("etcd is not on the path; install Debian's etcd-server, or run `make tools`"))?;
-    let said =
-        process::Command::new(&etcd).arg("--version").output().trying_to(format_args!("run {}", etcd.display()))?;
-    String::from_utf8_lossy(&said.stdout)
-        .lines()
-        .filter_map(|it| it.strip_prefix("etcd Version: "))
-        .try_for_each(check_version)?;
+    version_of(&etcd)?.as_deref().map_or(Ok(()), check_version)?;
     Ok(etcd)
+}
+
+fn version_of(etcd: &Path) -> Result<Option<String>> {
+    let said =
+        process::Command::new(etcd).arg("--version").output().trying_to(format_args!("run {}", etcd.display()))?;
+    Ok(String::from_utf8_lossy(&said.stdout).lines().find_map(|it| Some(it.strip_prefix("etcd Version: ")?.into())))
 }
 
 /// One write may have megabytes, so a smaller quota can fill before new work is refused, and nothing can then be deleted.

@@ -11,6 +11,7 @@ use std::{
 
 use freewheel_api::Server;
 use freewheel_node::{Credentials, Error, NodeOptions, etcd::holds_a_cluster, is_seen_to_be_empty};
+use freewheel_protocol::StoreDistance;
 use futures::FutureExt;
 use serde_json::json;
 use tokio::{
@@ -180,6 +181,7 @@ impl Worker {
         Ok(Whereabouts {
             site: site.clone(),
             machine: self.machine.clone().map_or_else(host_name, Ok)?.trim().into(),
+            has_etcd_at_its_site: false,
             rack: None,
             off_site_mbit: None,
             data: data.clone(),
@@ -200,6 +202,7 @@ impl Worker {
         let Whereabouts {
             site,
             machine,
+            has_etcd_at_its_site,
             rack,
             off_site_mbit,
             data,
@@ -241,7 +244,13 @@ impl Worker {
         if !gateways.is_empty() && !data.exists() {
             check_is_ours(advertise.unwrap_or(listen), &gateways, &credentials).await?;
         }
+        let store_distance = match etcd.iter().any(|member| member.ip() == advertise.unwrap_or(listen).ip()) {
+            true => StoreDistance::OnItsMachine,
+            false if has_etcd_at_its_site => StoreDistance::AtItsSite,
+            false => StoreDistance::Unknown,
+        };
         let options = NodeOptions {
+            store_distance,
             listen,
             advertise,
             site,

@@ -123,6 +123,12 @@ pub fn cluster(cluster: &Cluster) -> String {
         let notes = [
             (worker.id == cluster.coordinator).then(|| style("coordinator").cyan()),
             cluster.sites.iter().any(|site| site.lead == worker.id).then(|| style("site lead").cyan()),
+            cluster.voters.iter().find(|voter| voter.id == worker.id).map(|voter| {
+                match worker.alive && !voter.present {
+                    true => style("a voter's disk is missing").red(),
+                    false => style("voter").cyan(),
+                }
+            }),
             worker.api.is_empty().then(|| style("guest").cyan()),
             (!worker.alive).then(|| style("silent").red()),
             worker.draining.then(|| style("draining").yellow()),

@@ -17,12 +17,24 @@ const LEAST_VERSION: [u32; 3] = [3, 4, 17];
 
 /// `version` is as etcd gives it, such as `3.4.23` or `3.6.0-rc.1`.
 pub fn check_version(version: &str) -> Result<()> {
-    let numbers = Vec::from_iter(version.split(['.', '-', '+']).map_while(|part| part.parse::<u32>().ok()));
+    let numbers = numbers_of(version);
     if numbers.is_empty() || numbers[..] >= LEAST_VERSION[..] {
         return Ok(());
     }
     let least = LEAST_VERSION.map(|it| it.to_string()).join(".");
     Err(Error::Invalid(format!("etcd {version} cannot serve a large catalog; install {least} or later")))
+}
+
+/// The flag with which a member takes a peer's certificate from any address. etcd 3.6 renamed it, and 3.7 dropped the old name.
+pub fn skip_san_flag(version: &str) -> &'static str {
+    match numbers_of(version)[..] >= [3, 6][..] {
+        true => "--peer-skip-client-san-verification",
+        false => "--experimental-peer-skip-client-san-verification",
+    }
+}
+
+fn numbers_of(version: &str) -> Vec<u32> {
+    version.split(['.', '-', '+']).map_while(|part| part.parse().ok()).collect()
 }
 
 /// For an etcd that was not started by Freewheel. One that does not say its version is let be.

@@ -3,6 +3,7 @@
 //! An empty worker and an empty etcd look the same on a cluster's first day and after both have lost their disks. So such
 //! a worker only leaves a note in etcd, and waits. A worker that has been in a cluster leaves none. The command gives etcd
 //! its [identity] once it has a note from every machine, so it cannot found a cluster on top of one whose etcd was lost.
+//! The same write names the first [voters](Voters), so no state of etcd has a cluster that any worker could start alone.
 
 use std::{
     collections::BTreeSet,
@@ -11,7 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use freewheel_protocol::{Registration, Transaction};
+use freewheel_protocol::{Registration, Transaction, Voters};
 use tokio::time::sleep;
 
 use super::{
@@ -20,7 +21,7 @@ use super::{
     roll_call,
     waiting::Waiting,
 };
-use crate::{Credentials, NodeOptions, Result, credentials::random, format::FORMAT};
+use crate::{Credentials, NodeOptions, Result, credentials::random, format::FORMAT, storage::Folder};
 
 /// Before the address of each worker that has come to an empty etcd with an empty folder.
 const NOTES: &str = "empty/";
@@ -46,7 +47,9 @@ fn while_empty() -> Transaction {
 }
 
 /// For a worker with an empty folder. Returns once etcd has an identity, or is being restored.
-pub(crate) async fn await_founding(options: &NodeOptions, worker: &Registration) -> Result<()> {
+pub(crate) async fn await_founding(options: &NodeOptions, worker: &Registration, folder: &Folder) -> Result<()> {
+    // The first voters are chosen among the notes.
+    folder.keep_voter_ids().unwrap_or_else(|error| tracing::warn!("{error}"));
     let NodeOptions { credentials, etcd, prefix, .. } = options;
     let records = Records::new(credentials, etcd, prefix);
     let note = Bytes::from(serde_json::to_vec(worker).expect("it has a JSON form"));
@@ -93,12 +96,15 @@ impl Records {
                 }
                 (_, Some(&member)) => Founding::LacksMember(member),
                 (Err(_), None) => Founding::LacksMember(members[0]),
-                (Ok(read), None) => {
+                (Ok(mut read), None) => {
+                    // Of a machine's workers, that which has left its note last is the likeliest to be there still.
+                    read.entries.sort_by_key(|entry| std::cmp::Reverse(entry.revision));
                     let notes = read.entries.iter().filter_map(|entry| serde_json::from_slice(&entry.value).ok());
-                    let workers: Vec<Registration> = notes.collect();
+                    let workers = Vec::from_iter(notes.filter(|it: &Registration| machines.contains(&it.machine)));
                     let came = BTreeSet::from_iter(workers.iter().map(|worker| worker.machine.clone()));
                     if came.is_superset(machines) {
-                        let writes = vec![(identity::KEY.into(), Some(identity.clone())), (NOTES.into(), None)];
+                        let writes = [(identity::KEY.into(), Some(identity.clone())), (NOTES.into(), None)];
+                        let writes = [Voters::founding(&workers), writes.into()].concat();
                         match self.attempt(&Transaction { writes, ..while_empty() }).await {
                             Ok(write) if write.held => return Ok(Founding::Done),
                             // The next look shows what has become of it.

@@ -37,7 +37,7 @@ use std::{
 
 use clients::Clients;
 pub use copied::{SpentAnchors, is_a_copy, is_set_aside};
-pub use fitness::{check_version, holds_a_cluster};
+pub use fitness::{check_version, holds_a_cluster, skip_san_flag};
 pub use founding::Founding;
 pub(crate) use founding::await_founding;
 use freewheel_model::Hash;

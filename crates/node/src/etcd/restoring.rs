@@ -15,7 +15,7 @@ use bytes::Bytes;
 use freewheel_model::Draft;
 use freewheel_protocol::{
     Backup, Catalog, FolderTag, Obstacle, Offer, Outcome, Registration, Restore, RestoredStore, Strays, Summary,
-    Survey, Transaction, Uncancellable, WorkerId, Writes, cancel_restore, keys, take_part,
+    Survey, Transaction, Uncancellable, Writes, cancel_restore, keys, take_part,
 };
 
 use super::{
@@ -27,7 +27,7 @@ use crate::{
     Credentials, Error, NodeOptions, Result, catalog_file,
     credentials::random,
     error::Context,
-    format::{self, FORMAT},
+    format::{self, FIRST_FORMAT_WITH_VOTERS, FORMAT},
     storage::{Folder, off_thread},
 };
 
@@ -149,7 +149,9 @@ impl Records {
             let folders = folders.map(|offer| offer.format.unwrap_or(FORMAT_OF_UNMARKED_OFFERS));
             let stored = found.filter(|found| found.cluster == survey.cluster).map(|found| found.format);
             let format = folders.chain(stored).chain(of_backup).max().unwrap_or(FORMAT);
-            identities(Some(Identity { cluster: survey.cluster, format, epoch: Some(epoch) }.to_string().into()), None)
+            let identity = Identity { cluster: survey.cluster, format, epoch: Some(epoch) };
+            let voters = if format >= FIRST_FORMAT_WITH_VOTERS { survey.voters_anew() } else { Writes::new() };
+            [identities(Some(identity.to_string().into()), None), voters].concat()
         };
         let restore = Restore {
             store: self,
@@ -171,7 +173,7 @@ impl Records {
     /// Opens etcd as it was before a restore that has not ended.
     pub async fn cancel_restore(&self) -> Result<Result<(), Uncancellable>> {
         let Some(former) = self.identity_before_a_restore().await? else {
-            return Ok(Err(Uncancellable::HasBegunToFill));
+            return Ok(Err(Uncancellable));
         };
         Ok(cancel_restore(self, reopening(former)).await)
     }
@@ -190,14 +192,13 @@ impl Records {
     /// the `others` too, which it is to take over.
     pub(crate) async fn take_part(
         options: &NodeOptions,
-        id: WorkerId,
+        worker: &Registration,
         folder: &Folder,
         others: &[Folder],
     ) -> Result<()> {
         tracing::warn!(
             "etcd is being restored; this worker starts once `freewheel restore` has ended. If that was interrupted or refused, run it again"
         );
-        let NodeOptions { site, machine, api, .. } = options.clone();
         let read = |folder: &Folder, is_wanted: fn(&str) -> bool| {
             let path = folder.replica_path();
             off_thread(move || catalog_file::read(&path, is_wanted).ok().flatten())
@@ -225,8 +226,9 @@ impl Records {
         }
         let (best, replica) = replicas.into_iter().max_by_key(|(_, replica)| replica.lineage.confirmations()).unzip();
         let record = folder.record_without_a_roster();
+        let voter_ids = [folder].into_iter().chain(others).flat_map(Folder::voter_ids).collect();
         let offer = Offer {
-            worker: Registration { id, site, machine, api, folder: record, inode: None, joining: None },
+            worker: Registration { folder: record, voter_ids, ..worker.clone() },
             cluster,
             format: formats.into_iter().max(),
             more_disks: marks.len().saturating_sub(1),

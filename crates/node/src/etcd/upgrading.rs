@@ -3,13 +3,15 @@
 //! A worker never runs on an earlier format. It leaves a *note* in etcd, beside the catalog, and waits. The format rises
 //! once every worker on the roster has such a note, or an operator says so. Every build writes its entry on the roster as
 //! it starts, so a note that is older than that entry is of a worker that has gone back, and does not count.
+//!
+//! The write that raises the format gives a cluster its first [voters](Voters), from among those that wait.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use freewheel_protocol::{Entry, Registration, Transaction, WorkerId, keys};
+use freewheel_protocol::{Entry, Lineage, Registration, Transaction, Voters, WorkerId, keys};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -22,7 +24,7 @@ use super::{
 use crate::{
     Error, Result,
     error::Context,
-    format::{self, FORMAT},
+    format::{self, FIRST_FORMAT_WITH_VOTERS, FORMAT},
 };
 
 const NOTES: &str = "upgrade/";
@@ -32,8 +34,8 @@ const COUNT_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Serialize, Deserialize)]
 struct Note {
-    machine: String,
-    /// Its writer, and those that it succeeds.
+    writer: Registration,
+    /// The writer, and those that it succeeds.
     workers: Vec<WorkerId>,
 }
 
@@ -48,6 +50,8 @@ pub struct Upgrade {
     /// With its revision.
     #[serde(skip)]
     identity: (Identity, u64),
+    #[serde(skip)]
+    waiting_workers: Vec<Registration>,
 }
 
 impl Upgrade {
@@ -59,18 +63,20 @@ impl Upgrade {
         format::check(stored_format, "etcd")?;
         let entries = if stored_format < FORMAT { entries } else { &[] };
         let (mut waiting, mut older) = (BTreeSet::new(), BTreeMap::from_iter(roster(entries).map(|it| (it.1.id, it))));
+        let mut waiting_workers = Vec::new();
         for entry in entries.iter().filter(|entry| entry.key.starts_with(NOTES)) {
-            let Ok(Note { machine, workers }) = serde_json::from_slice(&entry.value) else { continue };
+            let Ok(Note { writer, workers }) = serde_json::from_slice(&entry.value) else { continue };
             // One that drained as it was stopped is not on the roster.
             for worker in workers {
                 if older.get(&worker).is_none_or(|(revision, _)| *revision < entry.revision) {
                     older.remove(&worker);
-                    waiting.insert(machine.clone());
+                    waiting.insert(writer.machine.clone());
+                    waiting_workers.extend((worker == writer.id).then(|| writer.clone()));
                 }
             }
         }
         let older = older.into_values().map(|(_, worker)| worker.machine).collect();
-        Ok(Self { stored_format, build_format: FORMAT, waiting, older, identity })
+        Ok(Self { stored_format, build_format: FORMAT, waiting, older, identity, waiting_workers })
     }
 
     pub fn is_done(&self) -> bool {
@@ -118,7 +124,10 @@ impl Records {
     pub async fn finalize(&self, upgrade: &Upgrade) -> Result<Upgrade> {
         check_records(&self.gateway, &self.prefix).await?;
         let (identity, revision) = (Identity { format: FORMAT, ..upgrade.identity.0 }, upgrade.identity.1);
-        let writes = vec![(identity::KEY.into(), Some(identity.to_string().into())), (NOTES.into(), None)];
+        let mut writes = vec![(identity::KEY.into(), Some(identity.to_string().into())), (NOTES.into(), None)];
+        if upgrade.stored_format < FIRST_FORMAT_WITH_VOTERS {
+            writes.extend(Voters::first_among(&upgrade.waiting_workers).writes());
+        }
         _ = self
             .attempt(&Transaction { guard: Some((identity::KEY.into(), revision)), writes, ..Default::default() })
             .await;
@@ -128,13 +137,17 @@ impl Records {
     /// Returns once etcd's identity has changed. The worker `succeeds` those on the roster that can never start again.
     pub(crate) async fn await_upgrade(
         &self,
-        id: WorkerId,
-        machine: &str,
+        worker: &Registration,
+        lineage: &Lineage,
         succeeds: impl Fn(Vec<Registration>) -> Vec<WorkerId>,
     ) -> Result<()> {
+        // One that knows better must not count for an etcd that was put back, on which the first voters would be named.
+        if self.read(&[keys::LINEAGE]).await.is_ok_and(|store| lineage.is_ahead_of(&store, None)) {
+            return Err(Error::StoreRolledBack);
+        }
         let mut waiting = None;
         loop {
-            let upgrade = match self.take_place(id, machine, &succeeds).await {
+            let upgrade = match self.take_place(worker, &succeeds).await {
                 Ok(upgrade) if upgrade.is_done() => return Ok(()),
                 Err(error @ Error::StoreUnreadable(_)) => return Err(error),
                 // Joining again meets the same, and knows what to do about it.
@@ -162,15 +175,14 @@ impl Records {
     /// Each worker counts after it has left its note, so the last to come sees all of them.
     async fn take_place(
         &self,
-        id: WorkerId,
-        machine: &str,
+        worker: &Registration,
         succeeds: &impl Fn(Vec<Registration>) -> Vec<WorkerId>,
     ) -> Result<Upgrade> {
         let mut entries = self.read_notes().await?;
-        let workers = [vec![id], succeeds(roster(&entries).map(|(_, worker)| worker).collect())].concat();
+        let workers = [vec![worker.id], succeeds(roster(&entries).map(|(_, worker)| worker).collect())].concat();
         let (key, value) = (
-            format!("{NOTES}{FORMAT}/{id}"),
-            bytes::Bytes::from(serde_json::json!(Note { machine: machine.into(), workers }).to_string()),
+            format!("{NOTES}{FORMAT}/{}", worker.id),
+            bytes::Bytes::from(serde_json::json!(Note { writer: worker.clone(), workers }).to_string()),
         );
         entries.push(Entry { key: key.clone(), value: value.clone(), revision: u64::MAX });
         let mut upgrade = Upgrade::of(&entries)?;

@@ -25,7 +25,7 @@ pub async fn check(folder: &Folder, worker: WorkerId, site: &str, etcd: &Etcd) -
     if folder.has_current_label() { Ok(()) } else { check_contents(folder, worker, site, etcd).await }
 }
 
-/// The same whatever its label's format.
+/// As [`check`], whatever its label's format.
 pub async fn check_contents(folder: &Folder, worker: WorkerId, site: &str, etcd: &Etcd) -> Result<()> {
     let (lineage, blobs) = (folder.lineage()?, blobs_in(folder.path())?);
     let newest = blobs.iter().map(|blob| blob.dataset).max();
@@ -122,7 +122,11 @@ pub async fn keep_what_was_passed_over(folder: &Folder, etcd: &Etcd) -> Result<(
 
 /// Compares the folder with the one that the roster has for this worker.
 pub async fn record_of(folder: &Folder, worker: WorkerId, etcd: &Etcd) -> Result<FolderRecord> {
-    let former = registration_of(worker, etcd).await?.map(|it| it.folder);
+    let former = registration_of(worker, etcd).await?.map(|mut former| {
+        // The operator's word was not about a vote that has been lost since.
+        former.folder.are_former_ones_forgotten &= former.voter_ids.iter().all(|id| folder.voter_ids().contains(id));
+        former.folder
+    });
     let is_same = |former: FolderRecord| former.id.map_or(folder.store_identity().is_some(), |id| id == folder.id());
     if !former.is_none_or(is_same) {
         let models = read(etcd, keys::MODELS.into()).await?;

@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
-use freewheel_protocol::{Config, FolderRecord, Input, Registration, WorkerId};
+use freewheel_protocol::{Config, FolderRecord, Input, Registration, StoreDistance, WorkerId};
 use tokio::sync::oneshot;
 
 use super::{
@@ -40,6 +40,7 @@ pub struct NodeOptions {
     pub machine: String,
     /// Nobody has named its machine, so it goes by its host's name.
     pub is_named_after_its_host: bool,
+    pub store_distance: StoreDistance,
     /// Empty if it has no name.
     pub rack: String,
     pub api: String,
@@ -157,6 +158,8 @@ where
         folder,
         inode: belonging::inode_of(&options.folder),
         remembers_since: services.shelf.remembers_since(),
+        voter_ids: services.shelf.voter_ids(),
+        store_distance: options.store_distance,
         nonce,
         started_at: std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),
     };
@@ -171,26 +174,27 @@ fn has_blobs(options: &NodeOptions) -> bool {
 
 async fn open_services(options: NodeOptions, carriers: Carriers) -> Result<Opened> {
     let NodeOptions { listen, advertise, site, folder, credentials, etcd, prefix, .. } = options.clone();
-    let folder = Folder::open_with_its_annex(&folder, &credentials, &site)?;
+    let folder = Folder::open(&folder, credentials.authority(), &site)?;
     let peers = credentials.among_peers()?;
     // Bound now to fail early, but refusing connections until the worker can answer them.
     let socket = transport::bind(listen).trying_to(format_args!("listen on {listen}"))?;
     let id = WorkerId::at(advertise.unwrap_or(socket.local_addr().trying_to("find the worker's own address")?));
 
+    let NodeOptions { machine, api, store_distance, .. } = options.clone();
+    let (record, voter_ids) = (FolderRecord { id: Some(folder.id()), ..FolderRecord::default() }, folder.voter_ids());
+    let worker =
+        Registration { id, site: site.clone(), machine, api, folder: record, inode: None, voter_ids, store_distance };
     let etcd = loop {
         if folder.store_identity().is_none() && !has_blobs(&options) {
-            let NodeOptions { site, machine, api, .. } = options.clone();
-            let folder = FolderRecord::default();
-            await_founding(&options, &Registration { id, site, machine, api, folder, inode: None, joining: None })
-                .await?;
+            await_founding(&options, &worker, &folder).await?;
         }
         match Etcd::join(&credentials, &etcd, &prefix, folder.store_identity()).await {
             Err(Error::StoreRestored) => {
-                Records::take_part(&options, id, &folder, &Inheritance::folders_in_reach(&options)).await?
+                Records::take_part(&options, &worker, &folder, &Inheritance::folders_in_reach(&options)).await?
             }
             Ok(joined) if joined.has_earlier_format() => {
                 let succeeds = |roster| Inheritance::foreseen(&folder, id, &options, roster);
-                Records::new(&credentials, &etcd, &prefix).await_upgrade(id, &options.machine, succeeds).await?;
+                Records::new(&credentials, &etcd, &prefix).await_upgrade(&worker, &folder.lineage()?, succeeds).await?;
             }
             joined => break Arc::new(joined?),
         }
@@ -211,6 +215,7 @@ async fn open_services(options: NodeOptions, carriers: Carriers) -> Result<Opene
     if let Err(error) = folder.note_record(record) {
         tracing::warn!("cannot write to {}: {error}", folder.path().display());
     }
+    folder.keep_voter_ids().unwrap_or_else(|error| tracing::warn!("{error}"));
     let shelf = Arc::new(off_thread(move || Shelf::on_disk(folder, completions)).await?);
     let transport =
         Transport::new(id, &site, etcd.epoch(), &peers, shelf.clone(), inbox.senders.frames.clone(), carriers);

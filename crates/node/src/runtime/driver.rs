@@ -130,7 +130,6 @@ pub fn launch(
     services.shelf.announce_replica();
     thread.runtime.spawn(drive(driver, inbox, commands.1));
     thread.runtime.spawn(services.shelf.clone().keep_history());
-    thread.runtime.spawn(services.shelf.clone().keep_the_annex());
     let (probe, alarm) = (services.shelf.clone().probe(), commands.0.clone());
     thread.runtime.spawn(async move { probe.await.map_err(|error| alarm.send(Command::Fail(error)).is_ok()) });
     Ok(Handle(Arc::new(Running {

@@ -49,6 +49,8 @@ pub fn start_embedded(threads: usize) -> Result<Handle> {
         nonce: 0,
         started_at: Default::default(),
         remembers_since: None,
+        voter_ids: Vec::new(),
+        store_distance: Default::default(),
     };
     let shelf = Arc::new(Shelf::in_memory(inbox.senders.completions.clone()));
     let services = Services { shelf, transport: None, store: Store::Memory(Arc::default()), taken_over: Vec::new() };

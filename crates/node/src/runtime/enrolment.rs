@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use freewheel_protocol::{Enrolment, Refusal, Registration, Reply, Request, Transaction, keys};
+use freewheel_protocol::{Refusal, Reply, Request, Transaction, keys};
 
 use super::{
     Handle,
@@ -38,24 +38,15 @@ impl Handle {
     async fn enrol_if_forgotten(&self) -> Result<bool, Refusal> {
         let key = keys::worker(self.config().id);
         let read = Transaction { reads: vec![key.clone()], may_lag: true, ..Transaction::default() };
-        let entry = self.transact(read).await?.entries.into_iter().find(|entry| entry.key == key);
-        // An earlier try may have made only the first of its two writes.
-        let former = entry.as_ref().and_then(|entry| serde_json::from_slice::<Registration>(&entry.value).ok());
-        let is_enrolled = former.is_some_and(|it| it.joining.is_some());
+        let is_enrolled = self.transact(read).await?.entries.iter().any(|entry| entry.key == key);
         // One that is drained has left the roster itself.
         if is_enrolled || !self.is_seen_alive().await? || !matches!(*self.0.life.borrow(), Life::Working) {
             return Ok(is_enrolled);
         }
-        let (mut revision, mut step) = (entry.map_or(0, |it| it.revision), Enrolment::Glancing);
-        loop {
-            let write = self.transact(self.config().enrolment(revision, step)).await?;
-            if !write.held || matches!(step, Enrolment::Noting(_)) {
-                return Ok(false);
-            } else if step == Enrolment::Glancing {
-                tracing::warn!("this worker had been forgotten, and is back on the roster");
-            }
-            (revision, step) = (write.revision, step.after(&write));
+        if self.transact(self.config().enrolment(0)).await?.held {
+            tracing::warn!("this worker had been forgotten, and is back on the roster");
         }
+        Ok(false)
     }
 
     /// One that reaches only etcd must stay forgotten, or the others would go on waiting for it.

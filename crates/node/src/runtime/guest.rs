@@ -86,6 +86,7 @@ impl Guest {
         let path = folder.path().to_owned();
         // A guest never leads, so most of a worker's settings mean nothing to it.
         let settings = NodeOptions {
+            store_distance: Default::default(),
             is_named_after_its_host: false,
             listen,
             advertise: Some(id.0),

@@ -134,15 +134,26 @@ impl Handle {
         listed: Option<&'static str>,
         patience: Duration,
     ) -> Result<(Catalog, Vec<Entry>, u64), Refusal> {
-        let (shelf, deadline) = (&self.0.services.shelf, Instant::now() + patience);
-        let (known, is_a_list) = (shelf.lineage(), listed.is_some());
+        let (shelf, deadline, is_a_list) = (&self.0.services.shelf, Instant::now() + patience, listed.is_some());
         let reads = [&prefixes[..], &[keys::LINEAGE.into()]].concat();
-        let read = self.read_catalog(Transaction { reads, listed, ..Transaction::default() });
-        let (catalog, listed, revision) = timeout_at(deadline, read).await.unwrap_or(Err(Refusal::Unavailable))?;
-        if !catalog.lineage.includes(&known) || shelf.remember(catalog.lineage.clone()).is_err() {
-            self.0.commands.send(Command::Fail(Error::StoreRolledBack)).ok();
-            return Err(Refusal::Unavailable);
+        let read = async || {
+            let known = shelf.lineage();
+            let read = self.read_catalog(Transaction { reads: reads.clone(), listed, ..Transaction::default() });
+            let read = timeout_at(deadline, read).await.unwrap_or(Err(Refusal::Unavailable))?;
+            if !read.0.lineage.includes(&known) || shelf.remember(read.0.lineage.clone()).is_err() {
+                self.0.commands.send(Command::Fail(Error::StoreRolledBack)).ok();
+                return Err(Refusal::Unavailable);
+            }
+            Ok(read)
+        };
+        // Both take one round trip between sites, so the voters are asked at the same time as the store.
+        let vouched = async { Ok(timeout_at(deadline, self.vouched_version()).await) };
+        let (mut found, vouched) = tokio::try_join!(read(), vouched)?;
+        if found.0.version() < vouched.unwrap_or(Err(Refusal::Unwitnessed))? {
+            // A write has come between the two, or else the store was put back, which this read finds out.
+            found = read().await?;
         }
+        let (catalog, listed, revision) = found;
         let version = catalog.unchanged_since(&prefixes).filter(|_| !is_a_list);
         timeout_at(deadline, self.await_witnesses(version))
             .await

@@ -31,7 +31,7 @@ impl Inheritance {
     pub async fn accept(heir: Arc<Folder>, id: WorkerId, options: &NodeOptions, etcd: &Etcd) -> Result<Self> {
         let mut folders = Vec::new();
         for path in options.take_over.iter().filter(|path| path.is_dir()).map(PathBuf::as_path) {
-            let folder = match Folder::open_with_its_annex(path, &options.credentials, &options.site) {
+            let folder = match Folder::open(path, options.credentials.authority(), &options.site) {
                 Err(Error::FolderInUse(_)) => continue,
                 // It has nothing of a worker's.
                 Err(Error::OccupiedFolder(_)) if blobs_in(path)?.is_empty() => continue,
@@ -56,7 +56,7 @@ impl Inheritance {
 
     /// Those that the heir would take over now.
     pub fn folders_in_reach(options: &NodeOptions) -> Vec<Folder> {
-        let open = |path: &PathBuf| Folder::open_with_its_annex(path, &options.credentials, &options.site).ok();
+        let open = |path: &PathBuf| Folder::open(path, options.credentials.authority(), &options.site).ok();
         options.take_over.iter().filter(|path| path.is_dir()).filter_map(open).collect()
     }
 
@@ -72,9 +72,11 @@ impl Inheritance {
         self.workers.iter().map(|worker| worker.folder.replaced_at).max().unwrap_or(0)
     }
 
-    /// Waits until the heir is on the roster with its folder.
+    /// Waits until the heir is on the roster with its folder, and with their votes.
     pub async fn settle(self, heir: WorkerId, record: freewheel_protocol::FolderRecord, etcd: &Etcd) -> Result<()> {
-        let has_joined = |it: &Registration| it.id == heir && it.folder == record && it.joining.is_some();
+        let votes = Vec::from_iter(self.folders.iter().flat_map(Folder::voter_ids));
+        let has_their_votes = |it: &Registration| votes.iter().all(|id| it.voter_ids.contains(id));
+        let has_joined = |it: &Registration| it.id == heir && it.folder == record && has_their_votes(it);
         while !self.workers.is_empty() && !roster(etcd, keys::worker(heir)).await?.iter().any(has_joined) {
             tokio::time::sleep(LOOK_INTERVAL).await;
         }

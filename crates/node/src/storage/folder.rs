@@ -16,7 +16,7 @@ use std::{
 };
 
 use freewheel_model::Hash;
-use freewheel_protocol::{FolderRecord, Lineage};
+use freewheel_protocol::{FolderRecord, Lineage, VoterId};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -30,7 +30,7 @@ use crate::{
     Error, Result,
     credentials::random,
     error::Context,
-    format::{self, FORMAT},
+    format::{self, FIRST_FORMAT_WITH_VOTERS, FORMAT},
 };
 
 pub const BLOBS: &str = "blobs";
@@ -51,8 +51,7 @@ pub struct Folder {
     is_label_due: AtomicBool,
     id: Hash,
     spare: Mutex<Option<Spare>>,
-    /// Where its [annex](super::annex) goes.
-    pub(super) annexes: Option<PathBuf>,
+    voter_ids: Mutex<Vec<VoterId>>,
     _lock: Lock,
 }
 
@@ -66,7 +65,7 @@ impl Drop for Lock {
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
-pub(super) struct SealedLineage {
+struct SealedLineage {
     lineage: Lineage,
     seal: Hash,
 }
@@ -78,6 +77,20 @@ struct Record {
     lineage: SealedLineage,
     /// How many confirmations there were when it was first written, with a seal. Formats 2 to 4 do not say.
     since: Option<(u64, Hash)>,
+    /// The folder's [`Config::voter_ids`](freewheel_protocol::Config::voter_ids), with a seal. Formats 2 to 11 have none.
+    voter_ids: Option<(Vec<VoterId>, Hash)>,
+}
+
+impl Record {
+    /// `None` if it is lost or damaged.
+    fn read(path: &Path) -> Result<Option<Self>> {
+        let text = read(path)?.filter(|text| SealedLineage::open(text).is_some());
+        Ok(text.and_then(|text| serde_json::from_slice(&text).ok()))
+    }
+}
+
+fn voter_id_from(hash: Hash) -> VoterId {
+    VoterId(u64::from_le_bytes(hash.0.as_chunks().0[0]))
 }
 
 impl Folder {
@@ -114,6 +127,13 @@ impl Folder {
             tracing::warn!("{} is damaged, and will be written anew", path.join(LABEL).display());
         }
         let id = label.as_ref().and_then(|label| label.folder).unwrap_or_else(random);
+        let voter_ids = match Record::read(&path.join(LINEAGE))? {
+            Some(Record { voter_ids: Some((ids, seal)), .. }) if seal_of(&ids) == seal => ids,
+            // A folder from before there were voters is named after its label, since an upgrade must not write to it.
+            Some(Record { voter_ids: None, .. }) => vec![voter_id_from(id)],
+            None if label.as_ref().is_some_and(|it| it.format < FIRST_FORMAT_WITH_VOTERS) => vec![voter_id_from(id)],
+            _ => vec![voter_id_from(random())],
+        };
         Ok(Self {
             path: path.into(),
             authority,
@@ -122,7 +142,7 @@ impl Folder {
             is_label_due: false.into(),
             id,
             spare: Mutex::default(),
-            annexes: None,
+            voter_ids: voter_ids.into(),
             _lock: Lock(lock),
         })
     }
@@ -171,7 +191,6 @@ impl Folder {
                 removed => removed.trying_to(format_args!("empty {}", self.path.display()))?,
             }
         }
-        self.remove_the_annex();
         let folder = &self.path;
         _ = fs::remove_dir(folder.join(BLOBS)).and_then(|()| fs::remove_file(folder.join(LOCK)));
         _ = fs::remove_dir(folder);
@@ -226,7 +245,6 @@ impl Folder {
             false => {
                 // It may be of a history that has been given up.
                 fs::remove_file(self.path.join(SPARE)).ok();
-                self.remove_the_annex();
                 None
             }
         };
@@ -237,23 +255,42 @@ impl Folder {
         Label::new(FORMAT, self.authority, store, Some(&self.site)).of_folder(Some(self.id))
     }
 
-    /// The last that was remembered, here or in the annex. That counts only as a continuation of the folder's own.
-    pub fn lineage(&self) -> Result<Lineage> {
-        let own = self.own_lineage()?;
-        Ok(self.annexed_lineage()?.filter(|it| own.confirmations() > 0 && it.includes(&own)).unwrap_or(own))
+    pub fn voter_ids(&self) -> Vec<VoterId> {
+        self.voter_ids.lock().unwrap().clone()
     }
 
-    /// Like a label, one that is damaged counts as none.
-    pub(super) fn own_lineage(&self) -> Result<Lineage> {
+    /// Writes those ids, unless the folder has them, so that it still has its vote after a restart.
+    pub fn keep_voter_ids(&self) -> Result<()> {
+        let (path, ids) = (self.path.join(LINEAGE), self.voter_ids());
+        let seal = seal_of(&ids);
+        if Record::read(&path)?.is_some_and(|record| record.voter_ids == Some((ids, seal))) {
+            return Ok(());
+        } else if !path.exists() {
+            // It may be of a history that has been given up.
+            fs::remove_file(self.path.join(SPARE)).ok();
+        }
+        self.remember(&self.lineage()?)
+    }
+
+    /// Takes over another folder's votes, together with all that it knows, in one write.
+    pub(super) fn inherit_votes(&self, other: &Self) -> Result<()> {
+        let (own, mut inherited) = (self.voter_ids(), other.voter_ids());
+        inherited.retain(|id| !own.contains(id));
+        self.voter_ids.lock().unwrap().extend(inherited);
+        self.remember(&std::cmp::max_by_key(other.lineage()?, self.lineage()?, Lineage::confirmations))
+    }
+
+    /// The last that was remembered. Like a label, one that is damaged counts as none.
+    pub fn lineage(&self) -> Result<Lineage> {
         let Some(text) = read(&self.path.join(LINEAGE))? else { return Ok(Lineage::default()) };
         let sound = SealedLineage::open(&text).into_iter().chain(self.spare_lineage()?.map(|(_, lineage)| lineage));
         Ok(sound.max_by_key(Lineage::confirmations).unwrap_or_default())
     }
 
-    /// `None` if the record is lost or damaged.
+    /// `None` if the record is lost or damaged, or has no confirmation yet.
     pub fn remembers_since(&self) -> Option<u64> {
-        let text = fs::read(self.path.join(LINEAGE)).ok().filter(|text| SealedLineage::open(text).is_some())?;
-        let Record { since, .. } = serde_json::from_slice(&text).ok()?;
+        let record = Record::read(&self.path.join(LINEAGE)).ok()??;
+        let Record { since, .. } = Some(record).filter(|it| it.lineage.lineage.confirmations() > 0)?;
         since.map_or(Some(0), |(since, seal)| (seal_of(&since) == seal).then_some(since))
     }
 
@@ -271,7 +308,8 @@ impl Folder {
         }
         let path = self.path.join(LINEAGE);
         let since = self.remembers_since().unwrap_or(lineage.confirmations());
-        let record = Record { lineage: SealedLineage::of(lineage), since: Some((since, seal_of(&since))) };
+        let (since, voter_ids) = (Some((since, seal_of(&since))), Some((self.voter_ids(), seal_of(&self.voter_ids()))));
+        let record = Record { lineage: SealedLineage::of(lineage), since, voter_ids };
         replace(&path, &record).trying_to(format_args!("write {}", path.display()))?;
         let mut spare = self.spare.lock().unwrap();
         *spare = spare.take().or_else(|| Spare::reserve(&self.path.join(SPARE)).ok());
@@ -343,7 +381,7 @@ fn write_label(folder: &Path, label: &Label) -> io::Result<()> {
     Ok(())
 }
 
-pub(super) fn read(path: &Path) -> Result<Option<Vec<u8>>> {
+fn read(path: &Path) -> Result<Option<Vec<u8>>> {
     match fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         text => text.map(Some).trying_to(format_args!("read {}", path.display())),
@@ -351,7 +389,7 @@ pub(super) fn read(path: &Path) -> Result<Option<Vec<u8>>> {
 }
 
 /// A crash leaves the old file or the new one, and the new one once this has returned.
-pub(super) fn replace(path: &Path, contents: &impl Serialize) -> io::Result<()> {
+fn replace(path: &Path, contents: &impl Serialize) -> io::Result<()> {
     let draft = path.with_extension(DRAFT);
     let mut file = File::create(&draft)?;
     writeln!(file, "{}", serde_json::to_string_pretty(contents)?)?;

@@ -2,28 +2,24 @@
 
 use std::{sync::Arc, time::Duration};
 
-use freewheel_protocol::{Input, Lineage};
+use freewheel_protocol::{Input, Lineage, VoterId};
 use tokio::{sync::watch, time::timeout};
 
-use super::{Shelf, disk::Disk, off_thread};
+use super::{Shelf, disk::Disk};
 use crate::{Error, Result};
 
 const RETRY: Duration = Duration::from_secs(1);
-/// A version that the disk has not taken in this time goes to the [annex](super::annex).
-const OVERDUE: Duration = Duration::from_secs(1);
 
 pub(super) struct History {
     heard: watch::Sender<Arc<Lineage>>,
     /// What was on the disk when the worker started.
     at_start: Arc<Lineage>,
-    /// How many confirmations it has now.
-    on_disk: watch::Sender<u64>,
 }
 
 impl History {
-    pub fn new(heard: Lineage, at_start: Lineage) -> Self {
-        let on_disk = watch::Sender::new(at_start.confirmations());
-        Self { heard: watch::Sender::new(heard.into()), at_start: at_start.into(), on_disk }
+    pub fn new(at_start: Lineage) -> Self {
+        let at_start = Arc::new(at_start);
+        Self { heard: watch::Sender::new(at_start.clone()), at_start }
     }
 }
 
@@ -34,6 +30,10 @@ impl Shelf {
 
     pub fn remembers_since(&self) -> Option<u64> {
         self.disk.as_ref()?.folder.remembers_since()
+    }
+
+    pub fn voter_ids(&self) -> Vec<VoterId> {
+        self.disk.as_ref().map(|disk| disk.folder.voter_ids()).unwrap_or_default()
     }
 
     /// Takes note of a lineage if it goes beyond what is known. One of another history is an error.
@@ -58,7 +58,7 @@ impl Shelf {
             let (confirmations, again, copy) = (record.confirmations(), record.clone(), record.clone());
             let Err(error) = disk.clone().run(move |disk| disk.remember(&copy)).await else {
                 (written, is_failing) = (record, false);
-                self.note_on_disk(confirmations);
+                self.tell(Input::Remembered(confirmations));
                 continue;
             };
             if !std::mem::replace(&mut is_failing, true) {
@@ -66,44 +66,9 @@ impl Shelf {
             }
             self.tell(Input::SaveFailed { reason: error.to_string() });
             if disk.clone().run(move |disk| disk.folder.remember_in_place(&again)).await {
-                self.note_on_disk(confirmations);
+                self.tell(Input::Remembered(confirmations));
             }
             timeout(RETRY, heard.wait_for(|heard| heard.confirmations() > confirmations)).await.ok();
-        }
-    }
-
-    fn note_on_disk(&self, confirmations: u64) {
-        self.history.on_disk.send_replace(confirmations);
-        self.tell(Input::Remembered(confirmations));
-    }
-
-    /// Stands in for the disk whenever that is behind, for as long as the worker runs.
-    pub async fn keep_the_annex(self: Arc<Self>) {
-        let Some(disk) = &self.disk else { return };
-        let (mut heard, mut on_disk) = (self.history.heard.subscribe(), self.history.on_disk.subscribe());
-        // An earlier run may have left one.
-        let (mut annexed, mut has_warned) = (Some(heard.borrow().confirmations()), false);
-        loop {
-            let (latest, synced) = (heard.borrow_and_update().clone(), *on_disk.borrow_and_update());
-            let (count, disk) = (latest.confirmations(), disk.clone());
-            if annexed.take_if(|annexed| synced >= *annexed).is_some() {
-                off_thread(move || disk.folder.remove_the_annex()).await;
-            } else if synced == 0 || count <= annexed.unwrap_or(synced) {
-                tokio::select! {
-                    _ = heard.changed() => {}
-                    _ = on_disk.changed() => {}
-                }
-            } else if annexed.is_some() || timeout(OVERDUE, on_disk.wait_for(|&it| it >= count)).await.is_err() {
-                match off_thread(move || disk.folder.remember_in_the_annex(&latest)).await {
-                    Ok(()) => self.tell(Input::RememberedElsewhere(*annexed.insert(count))),
-                    Err(error) => {
-                        if !std::mem::replace(&mut has_warned, true) {
-                            tracing::warn!("the disk is slow, and the folder of credentials cannot stand in: {error}");
-                        }
-                        tokio::time::sleep(RETRY).await;
-                    }
-                }
-            }
         }
     }
 }

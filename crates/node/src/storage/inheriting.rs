@@ -17,7 +17,7 @@ use super::{
 use crate::{Result, catalog_file, error::Context};
 
 impl Folder {
-    /// Afterwards it knows as much of the store's history as either did. They must be of the same one.
+    /// Afterwards it knows as much of the store's history as either did, and has the votes of both. They must be of the same one.
     pub fn inherit(&self, other: &Self) -> Result<()> {
         let [from, to] = [other, self].map(|folder| folder.path().join(BLOBS));
         for name in blobs_in(other.path())? {
@@ -41,8 +41,7 @@ impl Folder {
             let taken = put(&from, &to).and_then(|()| File::open(self.path())?.sync_all());
             taken.trying_to(format_args!("take over {}", from.display()))?;
         }
-        let lineage = other.lineage()?;
-        if lineage.confirmations() > self.lineage()?.confirmations() { self.remember(&lineage) } else { Ok(()) }
+        self.inherit_votes(other)
     }
 }
 

@@ -4,7 +4,6 @@
 //! whoever caused it. Bytes that are there already under another dataset's name, a *twin*, are not written again.
 //! A blob that cannot be read leaves the shelf but keeps its file, and is put back by the first read that succeeds.
 
-mod annex;
 mod contents;
 mod direct;
 mod disk;
@@ -86,7 +85,7 @@ impl Shelf {
             fresh: Default::default(),
             disk: None,
             writer: Default::default(),
-            history: History::new(Lineage::default(), Lineage::default()),
+            history: History::new(Lineage::default()),
             turns: std::array::from_fn(|_| Turn::new(())),
             worker,
         }
@@ -94,7 +93,7 @@ impl Shelf {
 
     /// Reads the whole folder, and keeps what is sound.
     pub fn on_disk(folder: Folder, worker: UnboundedSender<Input>) -> Result<Self> {
-        let history = History::new(folder.lineage()?, folder.own_lineage()?);
+        let history = History::new(folder.lineage()?);
         let disk = Arc::new(Disk::open(folder)?);
         let (sound, unreadable) = disk.scrub()?;
         let held = Mutex::new(sound.into_iter().map(|name| (name, Place::Disk(disk.clone()))).collect());

@@ -22,13 +22,19 @@ pub const DELETIONS: &str = "catalog/deleted/";
 pub const NUMBERS: &str = "catalog/numbers";
 /// The [`FolderTag`](crate::FolderTag) of each worker on the roster, for a restore to wait for.
 pub const FOLDERS: &str = "catalog/folders";
+/// Each site's [`SiteRoster`](crate::SiteRoster). The roster itself is no part of the catalog, and is lost with the store.
+pub const ROSTERS: &str = "catalog/rosters";
+/// The [`Voters`](crate::Voters).
+pub const VOTERS: &str = "catalog/voters";
 pub const TOKENS: &str = "catalog/tokens";
 pub const LINEAGE: &str = "catalog/lineage";
 /// The [`Leap`](crate::Leap) of each restore. No coordinator reads it.
 pub const LEAPS: &str = "catalog/leaps";
 
 /// The entries that can each be decoded alone. The rest are text.
-pub const RECORDS: [&str; 13] = [
+pub const RECORDS: [&str; 15] = [
+    ROSTERS,
+    VOTERS,
     LINEAGE,
     MODELS,
     LAYOUTS,
@@ -45,9 +51,10 @@ pub const RECORDS: [&str; 13] = [
 ];
 
 /// What a new coordinator reads with its claim. It must be little, since a rival deposes one that is slow to take office.
-pub(crate) const CLAIMED: [&str; 4] = [JOBS, MODELS, LINEAGE, NUMBERS];
+pub(crate) const CLAIMED: [&str; 5] = [JOBS, MODELS, LINEAGE, NUMBERS, VOTERS];
 /// What it reads once it is in office, however long that takes.
-pub(crate) const BULK: [&str; 8] = [SERIES, LAYOUTS, MANIFESTS, ARCHIVE_INDEX, TOMBSTONES, DELETIONS, TOKENS, FOLDERS];
+pub(crate) const BULK: [&str; 9] =
+    [SERIES, LAYOUTS, MANIFESTS, ARCHIVE_INDEX, TOMBSTONES, DELETIONS, TOKENS, FOLDERS, ROSTERS];
 
 pub(crate) const SEATS: &str = "seat/";
 pub const COORDINATOR_SEAT: &str = "seat/coordinator";
@@ -61,17 +68,14 @@ pub const WORKERS: &str = "worker/";
 pub(crate) const DEPARTURE: &str = "departure";
 /// Written whenever guests join. Its revision is their incarnation, and nothing else is stored of them.
 pub(crate) const VISIT: &str = "visit";
-/// For each site, what one of its workers [noted](crate::Joining::alone_until) as it joined. It stays, as the seat does.
-pub(crate) const SITES: &str = "site/";
 /// The site of each worker that has lately left the roster on SIGTERM, and may only be rebooting.
 pub(crate) const RETURNING: &str = "returning/";
 /// For each running kernel, the host name that its first worker took for its machine's.
 pub const KERNELS: &str = "kernel/";
-/// What tells how the roster has grown, together with the seats, and who may come back to it.
-pub(crate) const ROSTER: [&str; 3] = [WORKERS, SITES, RETURNING];
+/// The roster, and who may come back to it.
+pub(crate) const ROSTER: [&str; 2] = [WORKERS, RETURNING];
 /// How far a [restore](crate::Restore) has got, what each worker has offered to it, and a sign that an upload goes on.
 pub const RESTORE_PLAN: &str = "restore/plan";
-pub const RESTORE_CLEARANCE: &str = "restore/clearance";
 pub(crate) const OFFERS: &str = "restore/offer/";
 pub(crate) const RESTORE_PROGRESS: &str = "restore/progress";
 
@@ -126,10 +130,6 @@ pub fn manifest(id: DatasetId) -> String {
 
 pub fn lead_seat(site: &str) -> String {
     format!("{LEAD_SEATS}{site}")
-}
-
-pub(crate) fn site(name: &str) -> String {
-    format!("{SITES}{name}")
 }
 
 pub(crate) fn offer(id: WorkerId) -> String {

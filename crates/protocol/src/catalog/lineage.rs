@@ -4,7 +4,7 @@
 //! catalog would then deny newer jobs, and bring back deleted ones. So the catalog counts its
 //! *confirmations*, which are its changes and its reservations of numbers, and by whose hand, as a timeline history does in PostgreSQL.
 //! Each worker keeps on its disk the longest lineage that it has heard of, and serves no store whose own does not
-//! include it. A client is told nothing until its lineage has been [witnessed](crate::Request::Witness).
+//! include it. A client is told nothing until most of the [voters](crate::Voters) have its lineage.
 
 use serde::{Deserialize, Serialize};
 

@@ -11,7 +11,6 @@ mod derivation;
 mod early_rows;
 mod index;
 pub mod job_key;
-mod joining;
 pub mod keys;
 mod kinds;
 mod lineage;
@@ -22,6 +21,7 @@ mod references;
 mod series;
 mod tokens;
 mod tombstones;
+mod voters;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -34,11 +34,9 @@ pub(crate) use delta::{Delta, Deltas};
 pub use derivation::{Derivation, Difference};
 use freewheel_model::Layout;
 pub use index::{ArchiveIndex, ArchivedJob};
-pub(crate) use joining::alone_until;
-pub use joining::{Enrolment, Joining};
 pub use kinds::{Among, JobKind, JobLine};
 pub use lineage::{Leap, Lineage, Mark};
-pub use numbers::{Doubt, FolderTag, Numbers, SiteRecord};
+pub use numbers::{Doubt, Enrolled, FolderTag, Numbers, SiteRecord, SiteRoster};
 pub use records::{
     Checkpoint, Dataset, Enclosing, Event, FolderRecord, FormerModel, JobRecord, JobState, Manifest, Milestone,
     ModelRecord, OwnMatrix, Registration, Report,
@@ -50,6 +48,8 @@ pub use series::{
 };
 pub use tokens::{Owner, Role, Token, Tokens, User};
 pub use tombstones::{Change, KeyDigest, Tombstone};
+pub(crate) use voters::{Claim, choose};
+pub use voters::{StoreDistance, Voter, VoterId, Voters};
 
 use crate::{DatasetId, Entry, JobId, ModelId, SeriesId};
 
@@ -75,6 +75,9 @@ pub struct Catalog {
     pub deletions: Arc<Deletions>,
     pub tokens: Arc<Tokens>,
     pub folders: Arc<BTreeSet<FolderTag>>,
+    /// By site.
+    pub rosters: Arc<BTreeMap<String, SiteRoster>>,
+    pub voters: Arc<Voters>,
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -105,6 +108,12 @@ impl Catalog {
         }
         if key == keys::FOLDERS {
             return serde_json::from_slice(value).ok().map(|folders| self.folders = folders);
+        }
+        if key == keys::ROSTERS {
+            return serde_json::from_slice(value).ok().map(|rosters| self.rosters = rosters);
+        }
+        if key == keys::VOTERS {
+            return serde_json::from_slice(value).ok().map(|voters| self.voters = voters);
         }
         if key == keys::TOKENS {
             return serde_json::from_slice(value).ok().map(|tokens| self.tokens = tokens);
@@ -159,8 +168,8 @@ impl Catalog {
 
     /// Adds the [bulk](keys::BULK) to the [records](keys::CLAIMED) that came with a claim.
     pub(crate) fn with_bulk(self, entries: &[Entry]) -> Result<Self, UnreadableEntry> {
-        let Self { models, jobs, lineage, numbers, .. } = self;
-        Ok(Self { models, jobs, lineage, numbers, ..Self::decode(entries)? })
+        let Self { models, jobs, lineage, numbers, voters, .. } = self;
+        Ok(Self { models, jobs, lineage, numbers, voters, ..Self::decode(entries)? })
     }
 
     /// The writes that turn `before` into this, but for the lineage and the accounts.
@@ -170,6 +179,8 @@ impl Catalog {
         writes.extend(changes(&before.tombstones, &self.tombstones, keys::tombstone, json));
         writes.extend((self.tokens != before.tokens).then(|| (keys::TOKENS.into(), Some(json(&self.tokens)))));
         writes.extend((self.folders != before.folders).then(|| (keys::FOLDERS.into(), Some(json(&self.folders)))));
+        writes.extend((self.rosters != before.rosters).then(|| (keys::ROSTERS.into(), Some(json(&self.rosters)))));
+        writes.extend((self.voters != before.voters).then(|| self.voters.writes()).into_iter().flatten());
         writes.extend(self.series_changes_since(before));
         writes.extend(changes(&before.archive.pages, &self.archive.pages, keys::archive_page, index::encode_page));
         // A job is archived only once its end is committed, so `before` has its last record.
@@ -189,8 +200,12 @@ impl Catalog {
     }
 
     /// The same for a replica, which has had none of them since it had these deletions, or has some that are not known.
+    /// It may then lack the voters too, since an upgrade names the first without a confirmation.
     pub(crate) fn accounts_for_replicas(&self, had: Option<Arc<Deletions>>) -> crate::Writes {
-        let unknown = had.is_none().then(|| (keys::DELETIONS.into(), None));
+        let mut unknown = Vec::from_iter(had.is_none().then(|| (keys::DELETIONS.into(), None)));
+        if had.is_none() && !self.voters.current.is_empty() {
+            unknown.extend(self.voters.writes());
+        }
         let before = Self { deletions: had.unwrap_or_default(), ..Self::default() };
         unknown.into_iter().chain(self.accounts_since(&before)).collect()
     }

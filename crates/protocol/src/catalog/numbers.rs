@@ -34,6 +34,17 @@ pub struct SiteRecord {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FolderTag(u32);
 
+/// As much of a worker's entry on the roster as it takes to go on expecting it after a restore to which it has not come.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Enrolled {
+    pub id: WorkerId,
+    pub machine: String,
+    pub api: String,
+    pub folder: Option<FolderTag>,
+}
+
+pub type SiteRoster = std::sync::Arc<[Enrolled]>;
+
 impl From<Hash> for FolderTag {
     fn from(id: Hash) -> Self {
         Self(u32::from_le_bytes(id.0.as_chunks().0[0]))

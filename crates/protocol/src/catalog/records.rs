@@ -11,7 +11,7 @@ use freewheel_model::{
 use freewheel_strategy::{Findings, Levelling};
 use serde::{Deserialize, Serialize};
 
-use super::{JobKind, Joining, Owner};
+use super::{JobKind, Owner, StoreDistance, VoterId};
 use crate::{
     BlobName, Culprit, DatasetId, Derivation, JobId, JobOptions, JobSpec, Membership, ModelId, SnapshotNumber, WorkerId,
 };
@@ -75,9 +75,11 @@ pub struct Registration {
     /// Names that folder until its machine boots again. Unlike its id, no copy of it has the same.
     #[serde(default)]
     pub inode: Option<u64>,
-    /// It is set just after the worker has joined, and outlasts its restarts.
+    /// See [`Config::voter_ids`](crate::Config::voter_ids).
     #[serde(default)]
-    pub joining: Option<Joining>,
+    pub voter_ids: Vec<VoterId>,
+    #[serde(default)]
+    pub store_distance: StoreDistance,
 }
 
 /// Which data folder a worker has. One that it had before may be on a disk that is only away.

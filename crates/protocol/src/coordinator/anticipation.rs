@@ -41,7 +41,7 @@ impl Coordinator {
     ) -> Option<()> {
         let is_plain = spec.rhs == Rhs::Model && matches!(spec.guess, Guess::Zero | Guess::Result { .. });
         let is_idle = self.jobs().all(|job| job.state.has_ended());
-        let is_new = self.has_key_at_hand(&spec.key) && self.job_with_key(&spec.key).is_none();
+        let is_new = self.has_key_at_hand(&spec.key).ok()? && self.job_with_key(&spec.key).is_none();
         if !(is_plain && is_idle && is_new && spec.member.is_none() && recipe.len() <= MOST_RECIPE_BYTES) {
             return None;
         }

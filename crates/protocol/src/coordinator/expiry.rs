@@ -99,7 +99,8 @@ impl Coordinator {
 
     /// Notes which jobs have ended, and are older than the results that this one wants kept. Returns whether that is done.
     fn apply_rule(&mut self, now: Time, id: JobId, spared: &BTreeSet<JobId>) -> bool {
-        if !self.ledger.has_at_hand(id) {
+        // A record that cannot be read has no rule to apply.
+        if !self.ledger.has_at_hand(id).unwrap_or(true) {
             return false;
         }
         let Some((job, kept)) = self.job(id).and_then(|job| Some((job, job.options.keep_last?.get() as usize))) else {

@@ -16,7 +16,7 @@ impl Coordinator {
         check_key(key)?;
         let own_rhs = self.model(model)?.rhs;
         self.check_reach(now, model, sites)?;
-        if !self.has_key_at_hand(key) {
+        if !self.has_key_at_hand(key)? {
             return Ok(None);
         }
         // The same vectors again restore any blocks of them that were lost, so they go where they went before. Any other
@@ -43,8 +43,8 @@ impl Coordinator {
 
     pub(super) fn submit(&mut self, now: Time, spec: &JobSpec, sites: &Sites) -> Answer {
         let model = self.model(spec.model)?;
-        let has_origin = spec.guess.job().is_none_or(|job| self.ledger.has_at_hand(job));
-        if !(self.has_key_at_hand(&spec.key) && has_origin) {
+        let has_origin = spec.guess.job().map_or(Ok(true), |job| self.ledger.has_at_hand(job))?;
+        if !(self.has_key_at_hand(&spec.key)? && has_origin) {
             return Ok(None);
         }
         if self.job_with_key(&spec.key).is_none_or(|job| self.drafts.jobs.contains_key(&job.id)) {
@@ -151,7 +151,7 @@ impl Coordinator {
     }
 
     pub(super) fn watch(&mut self, id: JobId, after_version: u64) -> Answer {
-        if !self.ledger.has_at_hand(id) {
+        if !self.ledger.has_at_hand(id)? {
             return Ok(None);
         }
         self.job(id).ok_or_else(|| no_such_job(id))?;
@@ -159,7 +159,7 @@ impl Coordinator {
     }
 
     pub(super) fn cancel(&mut self, id: JobId) -> Answer {
-        if !self.ledger.has_at_hand(id) {
+        if !self.ledger.has_at_hand(id)? {
             return Ok(None);
         }
         let job = self.ledger.wanted.jobs.get(&id).or(self.ledger.recalled.get(&id));
@@ -197,11 +197,14 @@ impl Coordinator {
         self.ledger.wanted.jobs.values().map(|job| &**job).chain(self.drafts.jobs.values().map(|draft| &draft.record))
     }
 
-    pub(super) fn has_key_at_hand(&mut self, key: &str) -> bool {
+    pub(super) fn has_key_at_hand(&mut self, key: &str) -> Result<bool, Refusal> {
         // A waiting request is looked at in every step, and only its first look need search the archive.
-        self.job_with_key(key).is_some()
-            || job_key::spellings(key)
-                .all(|key| self.ledger.wanted.archive.with_key(key).is_none_or(|id| self.ledger.has_at_hand(id)))
+        if self.job_with_key(key).is_some() {
+            return Ok(true);
+        }
+        let archived =
+            Vec::from_iter(job_key::spellings(key).filter_map(|key| self.ledger.wanted.archive.with_key(key)));
+        archived.into_iter().try_fold(true, |all, id| Ok(all && self.ledger.has_at_hand(id)?))
     }
 
     /// One that is only anticipated does not count.

@@ -61,6 +61,9 @@ pub(super) struct Ledger {
     /// Records from the archive, and those that the next write is to read.
     pub recalled: BTreeMap<JobId, Arc<JobRecord>>,
     to_recall: BTreeSet<JobId>,
+    /// Those that the outstanding write reads, and those that were missing or damaged when they were last read.
+    recalling: BTreeSet<JobId>,
+    unreadable: BTreeSet<JobId>,
 }
 
 /// A claim reads only the records of models and jobs. The [bulk](keys::BULK) is read in office.
@@ -100,6 +103,8 @@ impl Ledger {
             space: None,
             recalled: BTreeMap::new(),
             to_recall: BTreeSet::new(),
+            recalling: BTreeSet::new(),
+            unreadable: BTreeSet::new(),
         }
     }
 
@@ -125,15 +130,28 @@ impl Ledger {
         matches!(self.opening, Opening::Reserving)
     }
 
+    /// Until then, the read of the bulk takes the place of whatever is wanted.
+    pub fn can_be_edited(&self) -> bool {
+        matches!(self.opening, Opening::Reserving | Opening::Done)
+    }
+
     /// Whether this job's record is in memory, if there is such a job. If not, it is read with the next write.
-    pub fn has_at_hand(&mut self, id: JobId) -> bool {
-        let is_at_hand =
-            self.wanted.jobs.contains_key(&id) || self.recalled.contains_key(&id) || !self.wanted.archive.contains(id);
-        if !is_at_hand && self.to_recall.len() < MOST_CHANGES {
-            self.to_recall.insert(id);
+    pub fn has_at_hand(&mut self, id: JobId) -> Result<bool, Refusal> {
+        if self.wanted.jobs.contains_key(&id) || self.recalled.contains_key(&id) || !self.wanted.archive.contains(id) {
+            return Ok(true);
+        }
+        let is_queued = self.to_recall.len() < MOST_CHANGES;
+        self.to_recall.extend(is_queued.then_some(id));
+        // It is read again in case it has been mended, but no write is made for that.
+        if self.unreadable.contains(&id) {
+            return Err(Refusal::Storage(format!(
+                "etcd's record of job {id} is missing or cannot be read; an operator can delete that job"
+            )));
+        }
+        if is_queued {
             self.touch();
         }
-        is_at_hand
+        Ok(false)
     }
 
     /// Moves a job to the archive with the next write, whenever that is. A write of its own might stand in a job's way.
@@ -147,6 +165,7 @@ impl Ledger {
         self.changes += self.wanted.jobs.remove(&id).map_or(0, |job| job.audited.len());
         self.edit().archive.remove(id);
         self.recalled.remove(&id);
+        self.unreadable.remove(&id);
     }
 
     pub fn delete_series(&mut self, id: SeriesId) {
@@ -286,7 +305,8 @@ impl Ledger {
         self.wanted.note_paging(&self.agreed);
         writes.push((keys::RESERVATION.into(), Some(Bytes::new())));
         let guard = Some((keys::RESERVATION.into(), self.revision));
-        let reads = std::mem::take(&mut self.to_recall).into_iter().map(keys::archived_job).collect();
+        self.recalling = std::mem::take(&mut self.to_recall);
+        let reads = self.recalling.iter().copied().map(keys::archived_job).collect();
         let otherwise = vec![keys::SEATS.into()];
         let id = out.transact(|_| Transaction { guard, writes, reads, otherwise, ..Transaction::default() });
         self.writing = Some((id, self.wanted.clone()));
@@ -304,16 +324,28 @@ impl Ledger {
         (self.agreed, self.revision) = (catalog, outcome.revision);
         tracing::debug!(target: "timeline", "committed");
         self.writes_confirmed += 1;
-        if self.recalled.len() >= MOST_RECALLED {
-            self.recalled.clear();
-        }
-        let recalled = Catalog::decode(&outcome.entries).map(|read| read.jobs).unwrap_or_default();
-        self.recalled.extend(recalled.into_iter().filter(|&(id, _)| self.wanted.archive.contains(id)));
+        self.handle_recalled(outcome);
         self.numbering.handle_commit();
         if let Opening::Reserving = self.opening {
             self.opening = Opening::Done;
         }
         true
+    }
+
+    fn handle_recalled(&mut self, outcome: &Outcome) {
+        if self.recalled.len() >= MOST_RECALLED {
+            self.recalled.clear();
+        }
+        for id in std::mem::take(&mut self.recalling).into_iter().filter(|&id| self.wanted.archive.contains(id)) {
+            let key = keys::archived_job(id);
+            let entry = outcome.entries.iter().find(|entry| entry.key == key);
+            if let Some(record) = entry.and_then(|entry| serde_json::from_slice(&entry.value).ok()) {
+                self.unreadable.remove(&id);
+                self.recalled.insert(id, record);
+            } else if self.unreadable.insert(id) {
+                tracing::warn!("etcd's entry {key} is missing or cannot be read");
+            }
+        }
     }
 
     /// False if a manifest is missing.

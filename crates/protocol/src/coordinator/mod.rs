@@ -13,6 +13,7 @@ mod calling;
 mod cares;
 mod conclusion;
 mod drafts;
+mod election;
 mod expiry;
 mod fit;
 mod jobs;
@@ -47,6 +48,7 @@ use std::{collections::BTreeMap, time::Duration};
 pub use anticipation::MOST_RECIPE_BYTES;
 use archiving::Archiving;
 use drafts::Drafts;
+use election::Election;
 use expiry::Expiry;
 use ledger::Ledger;
 use queue::Crowding;
@@ -63,6 +65,7 @@ use trust::Trust;
 
 use crate::{
     Catalog, Config, Incarnation, JobId, Outcome, Refusal, Reply, RequestId, Term, Time, TransactionId, WorkerId,
+    notice::{Count, Electorate, Notice},
     post::{Errand, Post},
     worker::{Directory, Outputs},
 };
@@ -81,6 +84,7 @@ pub(crate) struct Coordinator {
     one_job_at_a_time: bool,
     took_office: Time,
     trust: Trust,
+    election: Election,
     /// Lower numbers were given out by earlier coordinators.
     first_number: u64,
     /// The version of the catalog that it found.
@@ -92,8 +96,6 @@ pub(crate) struct Coordinator {
     resting: Resting,
     burials: Burials,
     sites_last_well: BTreeMap<String, LastWell>,
-    /// How many the sites had when it last looked.
-    machines: u32,
     waiting: BTreeMap<ErrandKey, Waiting>,
     replies: BTreeMap<ErrandKey, (Time, Result<Reply, Refusal>)>,
     replies_swept_at: Time,
@@ -119,6 +121,7 @@ impl Coordinator {
             one_job_at_a_time: config.one_job_at_a_time,
             took_office: now,
             trust: Trust::Awaited,
+            election: Election::default(),
             first_number: ledger.numbering.first,
             first_version: ledger.agreed.version(),
             ledger,
@@ -128,7 +131,6 @@ impl Coordinator {
             resting: Resting::default(),
             burials: Burials::default(),
             sites_last_well: BTreeMap::new(),
-            machines: 0,
             waiting: BTreeMap::new(),
             replies: BTreeMap::new(),
             replies_swept_at: now,
@@ -147,24 +149,24 @@ impl Coordinator {
 
     /// Whether it may stay in office, given a transaction's outcome if that is known to have held.
     pub fn survives(&mut self, id: TransactionId, held: Option<&Outcome>) -> bool {
+        self.election.handle_outcome(id, held);
         self.ledger.handle_outcome(id, held)
     }
 
     /// Returns the errands that it has answered.
     pub fn poll(&mut self, now: Time, directory: &Directory, post: &mut Post, out: &mut Outputs) -> Vec<Errand> {
-        let may_write = self.seek_trust(now, directory, post);
+        let (lineage, voters) = (self.ledger.agreed.lineage.clone(), self.ledger.agreed.voters.clone());
+        let electorate = Electorate { term: self.term(), lineage: lineage.clone(), voters: voters.clone() };
+        directory.leads.values().for_each(|lead| post.tell(lead.worker, Notice::Electorate(electorate.clone())));
+        let count = Count::new(now, &lineage, &voters, directory, post);
+        let has_new_voters = self.tend_voters(now, &count, trust::latest_roster(directory, post), out);
+        let may_write = self.seek_trust(now, has_new_voters || count.is_accepted());
         if !self.ledger.open(may_write, out) {
             return self.stand_by(now, directory, post);
         }
         let sites = Sites::survey(now, directory, post, self.copies, self.relocate_after, &mut self.sites_last_well);
         self.keeping_sites = sites.keeping(&self.keeping_sites);
-        // A backup whose roster lacks a machine would not have it waited for as a witness, so it must be out of date.
-        if std::mem::replace(&mut self.machines, sites.machines()) < self.machines
-            || self.has_just_grown(directory, post)
-        {
-            self.ledger.outdate_backups();
-        }
-        let answered = self.answer_requests(now, &sites);
+        let answered = self.answer_requests(now, &sites, &count);
         self.admit_drafts(now, &sites);
         self.relocate_jobs(&sites);
         self.relocate_series(&sites);

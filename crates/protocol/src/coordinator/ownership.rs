@@ -17,9 +17,9 @@ impl Coordinator {
     pub(super) fn evaluate_for(&mut self, now: Time, user: Option<&User>, request: &Request, sites: &Sites) -> Answer {
         if let Some(user) = user.filter(|user| user.role < Role::Operator) {
             let is_at_hand = match request {
-                Request::Cancel(job) | Request::DeleteJob(job) => self.ledger.has_at_hand(*job),
-                Request::BeginUpload { key, .. } => self.has_key_at_hand(key),
-                Request::Submit(spec) => self.has_key_at_hand(&spec.key),
+                Request::Cancel(job) | Request::DeleteJob(job) => self.ledger.has_at_hand(*job)?,
+                Request::BeginUpload { key, .. } => self.has_key_at_hand(key)?,
+                Request::Submit(spec) => self.has_key_at_hand(&spec.key)?,
                 _ => true,
             };
             if !is_at_hand {
@@ -102,6 +102,7 @@ impl Coordinator {
             | Request::Watch { .. }
             | Request::WatchSeries { .. }
             | Request::Witness(_)
+            | Request::Vouch
             | Request::Cluster
             | Request::Losses { .. }
             | Request::Workers { .. }

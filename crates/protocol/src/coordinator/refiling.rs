@@ -75,7 +75,7 @@ impl Coordinator {
     /// With how many blocks it has, once its job's record is at hand.
     fn archived_dataset(&mut self, id: DatasetId) -> Option<(Dataset, usize)> {
         let job = self.ledger.wanted.archive.jobs().rfind(|job| job.datasets.contains(&id))?.id;
-        self.ledger.has_at_hand(job).then_some(())?;
+        self.ledger.has_at_hand(job).ok()?.then_some(())?;
         let (job, catalog) = (self.job(job)?, &self.ledger.wanted);
         let mut datasets = job.datasets().map(|(it, _)| it).chain(catalog.models.get(&job.model)?.datasets());
         Some((datasets.find(|it| it.id == id)?, catalog.layouts.get(&job.model)?.blocks.len()))

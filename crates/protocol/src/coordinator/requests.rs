@@ -3,7 +3,11 @@
 use std::time::Duration;
 
 use super::{Coordinator, sites::Sites};
-use crate::{ClusterView, JobRecord, Refusal, Reply, Request, Time, User, post::Errand};
+use crate::{
+    ClusterView, JobRecord, Refusal, Reply, Request, Time, User,
+    notice::{Count, Roll},
+    post::Errand,
+};
 
 /// A worker repeats a request for as long as its client waits, so one that is not repeated is given up.
 const FORGET_AFTER: Duration = Duration::from_secs(4);
@@ -20,11 +24,13 @@ pub(super) struct Waiting {
     repeated_at: Time,
     /// How many writes had begun when it came.
     writes_before: u64,
+    /// That which was called then, if the answer tells of the catalog.
+    roll: Option<Roll>,
     reply: Option<Result<Reply, Refusal>>,
 }
 
 impl Coordinator {
-    pub fn receive(&mut self, now: Time, mut errand: Errand) {
+    pub fn receive(&mut self, now: Time, mut errand: Errand, call_roll: impl FnOnce() -> Roll) {
         let mut user = None;
         if let Some(Request::By(asker, request)) = errand.request.take_if(|it| matches!(it, Request::By(..))) {
             (user, errand.request) = (Some(asker), Some(*request));
@@ -32,14 +38,15 @@ impl Coordinator {
         let (key, writes_before) = ((errand.asker, errand.incarnation, errand.id), self.ledger.writes_begun);
         if self.waiting.len() < MOST_WAITING {
             let reply = self.replies.get(&key).map(|(_, reply)| reply.clone());
-            self.waiting
-                .entry(key)
-                .or_insert(Waiting { errand, user, repeated_at: now, writes_before, reply })
-                .repeated_at = now;
+            let begin = || {
+                let roll = errand.request.as_ref().is_some_and(Request::is_of_the_catalog).then(call_roll);
+                Waiting { errand, user, repeated_at: now, writes_before, roll, reply }
+            };
+            self.waiting.entry(key).or_insert_with(begin).repeated_at = now;
         }
     }
 
-    pub(super) fn answer_requests(&mut self, now: Time, sites: &Sites) -> Vec<Errand> {
+    pub(super) fn answer_requests(&mut self, now: Time, sites: &Sites, count: &Count) -> Vec<Errand> {
         let mut answered = Vec::new();
         if now >= self.replies_swept_at + FORGET_AFTER {
             self.replies.retain(|_, (when, _)| now < *when + REMEMBER_FOR);
@@ -84,7 +91,6 @@ impl Coordinator {
                     | Request::WatchSeries { .. }
                     | Request::Collect { from: Some(_), .. }
                     | Request::EndChore { .. }
-                    | Request::Witness(_)
                     | Request::Cluster
                     | Request::Losses { .. }
                     | Request::Safety(_)
@@ -94,8 +100,10 @@ impl Coordinator {
                     | Request::Reach(_)
                     | Request::MayStore(_)
             );
+            // Nor does such a write prove it on a store that was put back. The voters are asked at the same time.
+            let is_vouched_for = || waiting.roll.is_none_or(|roll| count.vouched(roll).is_some());
             match waiting.reply.take() {
-                Some(reply) if is_current || (is_timeless && reply.is_ok()) => {
+                Some(reply) if (is_current && is_vouched_for()) || (is_timeless && reply.is_ok()) => {
                     if !is_timeless && self.replies.len() < MOST_WAITING {
                         self.replies.insert(key, (now, reply.clone()));
                     }
@@ -172,7 +180,6 @@ impl Coordinator {
             Request::Collected { series, attempt, discards } => self.note_collection(*series, *attempt, *discards),
             Request::CancelSeries { series, attempt } => self.cancel_series(*series, *attempt),
             Request::DeleteBatch(series) => self.delete_batch(*series),
-            Request::Witness(count) => Ok((sites.witnessed() >= *count).then_some(Reply::Done)),
             Request::Cluster => {
                 // The first is the one whose blocks the leads tell of.
                 let mut running = self.running_by_claim(sites);
@@ -182,6 +189,7 @@ impl Coordinator {
                     coordinator: self.me,
                     sites: self.site_views(sites),
                     activities,
+                    voters: self.election.attendance.clone(),
                 })))
             }
             Request::Losses { enrolled_sites } => {
@@ -191,7 +199,12 @@ impl Coordinator {
             Request::SetToken { name, token, replaces, follows } => self.set_token(name, *token, *replaces, *follows),
             Request::MayStore(_) => Ok(Some(Reply::Done)),
             Request::By(..) => Err(invalid("a request has only one user")),
-            Request::Workers { .. } | Request::Guests { .. } | Request::Locate { .. } | Request::Copies { .. } => {
+            Request::Workers { .. }
+            | Request::Guests { .. }
+            | Request::Locate { .. }
+            | Request::Copies { .. }
+            | Request::Witness(_)
+            | Request::Vouch => {
                 unreachable!("leads answer these")
             }
         }

@@ -9,15 +9,13 @@ use crate::{
     Culprit, DatasetId, JobId, Manifest, Refusal, RunId, SiteView, SnapshotNumber, Time, WorkerId,
     defect::Defects,
     name_blocks,
-    notice::{Covers, Progress, RunOrder, SiteState, Storage, Tallied, Witnessing},
+    notice::{Covers, Progress, RunOrder, SiteState, Storage, Tallied},
     post::Post,
     worker::Directory,
 };
 
 /// A site that is silent for this long is *absent*. That is several times what it takes to replace a lead.
 const ABSENCE: Duration = Duration::from_secs(10);
-/// Time for a lead that answers to make its first report, when it or the coordinator is new.
-const REPORTING: Duration = Duration::from_secs(3);
 
 /// A site that has had trouble with storing for this long is *stuck*. Less may be a restart, or a disk that hesitates.
 const LASTING_TROUBLE: Duration = Duration::from_secs(2);
@@ -50,8 +48,6 @@ pub(super) struct Site {
     stuck: Option<String>,
     pub round_trip: Duration,
     progress: Option<Arc<[Progress]>>,
-    /// `None` if it is not waited for.
-    witnessed: Option<Witnessing>,
     /// How far its best replica of the catalog goes, if it keeps any.
     pub replicated: Option<u64>,
 }
@@ -88,9 +84,7 @@ impl Sites {
                 last.failed_at = now;
             }
             let covers = heard.and_then(|heard| heard.covers.clone()).filter(|covers| covers.term == lead.term);
-            let is_about_to_report = now < last.heard_at + REPORTING && !post.is_silent(now, lead.worker, 1);
             let report = heard.and_then(|heard| heard.site_witnessed.as_ref());
-            let witnessed = (reachable || is_about_to_report).then(|| report.map(|it| it.synced).unwrap_or_default());
             let (lead, replicated) = (lead.worker, report.and_then(|it| it.replicated));
             let site = Site {
                 lead,
@@ -104,7 +98,6 @@ impl Sites {
                 stuck,
                 round_trip,
                 progress,
-                witnessed,
                 replicated,
             };
             (name.clone(), site)
@@ -170,15 +163,6 @@ impl Sites {
 
     pub fn unreachable<'a>(&self, layout: &'a Layout) -> Option<&'a str> {
         layout.sites.iter().find(|site| !self.0.get(*site).is_some_and(|site| site.reachable)).map(String::as_str)
-    }
-
-    /// How many confirmations the sites in reach have on enough disks.
-    pub fn witnessed(&self) -> u64 {
-        Witnessing::by_all(self.0.values().filter_map(|site| site.witnessed))
-    }
-
-    pub fn machines(&self) -> u32 {
-        self.0.values().flat_map(|site| &site.state).map(|state| state.machines).sum()
     }
 
     /// Those that keep results, given those that did `before`, if that is known. One that has been absent stays out until

@@ -1,4 +1,4 @@
-//! A coordinator does not trust the store until some site vouches that it is no backup.
+//! A coordinator does not trust the store until most of the [voters](crate::Voters) have accepted it.
 //!
 //! Until then it writes nothing, so it has no numbers, and its orders call nothing dead. It tells clients only of the
 //! workers and of what is missing, so that they can see whom it waits for.
@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::{Coordinator, requests::Answer, sites::Sites};
 use crate::{
     Refusal, Reply, SiteRecord, Time,
-    notice::SiteWitnessed,
+    notice::{RosterCount, SiteWitnessed},
     post::{Errand, Post},
     worker::{Directory, Holder},
 };
@@ -25,22 +25,11 @@ pub(super) enum Trust {
 }
 
 impl Coordinator {
-    /// A site that has heard of more than the store has is about to stop its workers.
-    pub(super) fn seek_trust(&mut self, now: Time, directory: &Directory, post: &Post) -> bool {
-        let sites = || witnesses(directory, post);
-        let is_up_to_date = || sites().all(|site| site.heard <= self.ledger.agreed.lineage.confirmations());
-        if self.trust != Trust::Given
-            && sites().any(|site| site.vouches || self.ledger.agreed.is_new())
-            && is_up_to_date()
-        {
+    pub(super) fn seek_trust(&mut self, now: Time, is_accepted: bool) -> bool {
+        if self.trust != Trust::Given && is_accepted {
             (self.trust, self.took_office) = (Trust::Given, now);
         }
         self.trust == Trust::Given
-    }
-
-    /// Whether nothing has been confirmed since a machine joined. One that had been forgotten is alive before it joins.
-    pub(super) fn has_just_grown(&self, directory: &Directory, post: &Post) -> bool {
-        witnesses(directory, post).any(|site| site.grown_at == Some(self.ledger.wanted.lineage.confirmations()))
     }
 
     /// A worker that had heard of a later version would have refused this store. So nothing was confirmed after a doubt if
@@ -56,11 +45,18 @@ impl Coordinator {
     }
 
     fn note_roster(&mut self, directory: &Directory, post: &Post) {
-        let rosters = witnesses(directory, post).filter_map(|site| site.roster.as_ref());
-        let Some(roster) = rosters.max_by_key(|roster| roster.revision) else { return };
+        let Some(roster) = latest_roster(directory, post) else { return };
         if self.ledger.wanted.folders != roster.folders {
             self.ledger.wanted.folders = roster.folders.clone();
             self.ledger.outdate_backups();
+        }
+        let of_site = |site: &String| {
+            let told = directory.lead(site).and_then(|lead| post.heard(lead.worker)?.site_roster.as_ref());
+            Some((site.clone(), told.or(self.ledger.wanted.rosters.get(site))?.clone()))
+        };
+        let rosters = std::sync::Arc::new(roster.machines.keys().filter_map(of_site).collect());
+        if std::mem::replace(&mut self.ledger.wanted.rosters, rosters) != self.ledger.wanted.rosters {
+            self.ledger.touch();
         }
         let numbering = &mut self.ledger.numbering;
         // A lead also counts those that have joined since it read the roster. A silent one counts those forgotten since.
@@ -98,7 +94,7 @@ impl Coordinator {
         }
         if std::mem::replace(&mut self.trust, Trust::Overdue) == Trust::Awaited {
             tracing::warn!(
-                "waiting for more machines to start, since only they may know whether etcd is up to date; start the \
+                "waiting for more machines to start, since only most of the voters know whether etcd is up to date; start the \
                  silent ones in `freewheel workers`, or `freewheel forget` those that are gone for good"
             );
         }
@@ -106,6 +102,10 @@ impl Coordinator {
         self.give_orders(now, &sites, post);
         self.answer_monitors(now, &sites)
     }
+}
+
+pub(super) fn latest_roster<'a>(directory: &'a Directory, post: &'a Post) -> Option<&'a RosterCount> {
+    witnesses(directory, post).filter_map(|site| site.roster.as_ref()).max_by_key(|roster| roster.revision)
 }
 
 fn witnesses<'a>(directory: &'a Directory, post: &'a Post) -> impl Iterator<Item = &'a SiteWitnessed> {

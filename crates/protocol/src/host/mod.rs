@@ -48,8 +48,7 @@ pub use threads::express_threads;
 use troupe::Troupe;
 
 use crate::{
-    BlobName, Config, DatasetId, Input, JobId, Joining, Lesson, Lineage, ModelId, Output, Room, Time, TrackId, Vitals,
-    WorkerId,
+    BlobName, Config, DatasetId, Input, JobId, Lesson, Lineage, ModelId, Output, Room, Time, TrackId, Vitals, WorkerId,
     defect::Defects,
     notice::{Briefing, Holdings, Pace},
     post::{Mailboxes, Post},
@@ -60,7 +59,8 @@ pub(crate) struct Host {
     machine: String,
     rack: String,
     /// As on the roster, once it has registered.
-    pub joining: Option<Joining>,
+    voter_ids: Arc<[crate::VoterId]>,
+    store_distance: crate::StoreDistance,
     api: String,
     is_guest: bool,
     folder_replaced_at: u64,
@@ -117,7 +117,8 @@ impl Host {
         Self {
             machine: config.machine.clone(),
             rack: config.rack.clone(),
-            joining: None,
+            voter_ids: config.voter_ids.clone().into(),
+            store_distance: config.store_distance,
             api: config.api.clone(),
             is_guest: config.is_guest(),
             folder_replaced_at: config.folder.replaced_at,
@@ -155,15 +156,19 @@ impl Host {
         &self.shelf.lineage
     }
 
+    /// How many confirmations of that lineage are on its disk.
+    pub fn synced(&self) -> u64 {
+        self.shelf.witnessed.min(self.shelf.lineage.confirmations())
+    }
+
     /// Whether its lineage is, since it started, that of a coordinator which trusts the store.
     pub fn has_had_trusted_orders(&self) -> bool {
         self.shelf.witness().heard > 0
     }
 
-    /// A reply to one of its clients has told of this history.
-    pub fn note_reply(&mut self, lineage: Arc<Lineage>, out: &mut Outputs) {
-        self.shelf.note_reply(&lineage);
-        out.push(Output::Remember(lineage));
+    /// A coordinator that has written this version has answered one of its clients.
+    pub fn note_reply(&mut self, lineage: &Lineage) {
+        self.shelf.note_reply(lineage);
     }
 
     /// The highest number of any dataset on its disk, readable or not.
@@ -203,7 +208,6 @@ impl Host {
             Input::Crashed(culprit, why) => {
                 self.defects.note_death(culprit, &format!("on machine {}, {why}", self.machine));
             }
-            Input::RememberedElsewhere(count) => self.shelf.elsewhere = count,
             Input::Remembered(count) => self.shelf.witnessed = count.max(self.shelf.witnessed),
             Input::Unreadable(name) => {
                 let (is_news, bytes) = self.shelf.handle_unreadable(now, name);

@@ -30,8 +30,6 @@ pub(super) struct Shelf {
     pub lineage: Arc<Lineage>,
     /// How many of that history's confirmations the disk has.
     pub witnessed: u64,
-    /// How many are [in another place](crate::Input::RememberedElsewhere).
-    pub elsewhere: u64,
     /// How many the disk first had, and how many there were by the first orders since the start.
     remembers_since: Option<u64>,
     first_heard: Option<u64>,
@@ -61,7 +59,6 @@ impl Shelf {
             unclaimed: BTreeSet::new(),
             on_disk: holdings.into_iter().collect(),
             witnessed: lineage.confirmations(),
-            elsewhere: 0,
             doubts: Doubts::default(),
             lineage: Arc::new(lineage),
             horizon: None,
@@ -84,13 +81,7 @@ impl Shelf {
         let (first_heard, heard) = first_heard.map_or((0, 0), |first| (first, self.lineage.confirmations()));
         // A disk that was emptied learns the version of a backup before any coordinator has trusted that.
         let first_known = self.remembers_since.map_or(first_heard, |since| first_heard.min(since + 1));
-        Witnessed {
-            synced: self.witnessed,
-            remembered: self.witnessed.max(self.elsewhere),
-            heard,
-            first_heard,
-            first_known,
-        }
+        Witnessed { synced: self.witnessed, heard, first_heard, first_known }
     }
 
     pub fn on_disk(&self) -> &BTreeSet<BlobName> {

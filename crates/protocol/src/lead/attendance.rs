@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::members::Members;
-use crate::{Registration, WorkerId};
+use crate::{Enrolled, Registration, SiteRoster, WorkerId, notice::RosterCount};
 
 #[derive(Default)]
 pub(super) struct Attendance {
@@ -13,9 +13,10 @@ pub(super) struct Attendance {
     roster: Option<BTreeMap<WorkerId, String>>,
     /// Addresses on it from which a worker has moved, taking its folder along.
     vacated: BTreeSet<WorkerId>,
-    /// Whether some other site has two machines or more on the roster.
-    has_a_larger_site: bool,
-    has_another_site: bool,
+    /// Of all sites.
+    count: RosterCount,
+    /// The site's own, for the catalog.
+    pub enrolled: Option<SiteRoster>,
     has_asked: bool,
 }
 
@@ -24,27 +25,18 @@ impl Attendance {
         self.roster.as_ref()
     }
 
-    /// The workers on the roster that have a disk of their own, with their machines and whether they are alive.
-    pub fn disks<'a>(&'a self, members: &'a Members) -> Option<impl Iterator<Item = (&'a str, bool)>> {
-        let disk = |(id, machine): (&WorkerId, &'a String)| {
-            let is_alive = members.alive.contains_key(id);
-            (is_alive || !self.vacated.contains(id)).then_some((machine.as_str(), is_alive))
-        };
-        Some(self.roster.as_ref()?.iter().filter_map(disk))
+    pub fn count(&self) -> Option<&RosterCount> {
+        (self.count.workers > 0).then_some(&self.count)
     }
 
-    /// A lone machine beside a larger site leaves it to that one to know a backup. So its disks need not be waited for.
-    pub fn is_a_bystander(&self) -> bool {
-        self.has_a_larger_site && self.has_one_machine()
+    pub fn is_older_than(&self, revision: u64) -> bool {
+        self.count.revision < revision
     }
 
-    /// One that has joined has its seat only a little later.
-    pub fn knows_of_another_site(&self) -> bool {
-        self.has_another_site
-    }
-
-    fn has_one_machine(&self) -> bool {
-        self.roster.as_ref().is_some_and(|roster| BTreeSet::from_iter(roster.values()).len() == 1)
+    /// How many workers on the site's roster have a disk of their own.
+    pub fn disks(&self, members: &Members) -> usize {
+        let has_one = |id: &WorkerId| members.alive.contains_key(id) || !self.vacated.contains(id);
+        self.listed().into_iter().flatten().filter(has_one).count()
     }
 
     pub fn listed(&self) -> Option<impl Iterator<Item = WorkerId>> {
@@ -56,13 +48,14 @@ impl Attendance {
     }
 
     /// At once in a new term, and then whenever the store `is_read` anyway, until it lists just those who are alive.
-    /// A lone machine must also know what becomes of the other sites.
+    /// A worker that has started since may have another folder.
     pub fn wants_the_roster(&mut self, is_read: bool, members: &Members) -> bool {
         let agrees = self
             .roster
             .as_ref()
             .is_some_and(|roster| roster.keys().eq(members.alive.keys()) && roster.keys().eq(&members.known));
-        !std::mem::replace(&mut self.has_asked, true) || (is_read && (!agrees || self.has_one_machine()))
+        let has_one_started = || members.alive.values().any(|member| self.count.revision < member.incarnation.0);
+        !std::mem::replace(&mut self.has_asked, true) || (is_read && (!agrees || has_one_started()))
     }
 
     pub fn ask_again(&mut self) {
@@ -79,11 +72,28 @@ impl Attendance {
         self.vacated = workers.rev().filter(has_moved).map(|worker| worker.id).collect();
     }
 
-    pub fn note_other_sites<'a>(&mut self, mut workers: impl Iterator<Item = &'a Registration>) {
-        let mut first_machines = BTreeMap::new();
-        self.has_a_larger_site =
-            workers.any(|it| *first_machines.entry(&it.site).or_insert(&it.machine) != &it.machine);
-        self.has_another_site = !first_machines.is_empty();
+    /// Takes the workers of every site, as of this revision of the store.
+    pub fn note_count(&mut self, roster: &[Registration], revision: u64) {
+        let folders = BTreeSet::from_iter(roster.iter().map(|it| (&it.site, &it.machine, it.folder.id.ok_or(it.id))));
+        let mut count = RosterCount { revision, workers: folders.len() as u32, ..Default::default() };
+        folders.iter().for_each(|&(site, ..)| *count.workers_by_site.entry(site.clone()).or_default() += 1);
+        count.folders = BTreeSet::from_iter(roster.iter().filter_map(|it| it.folder.id).map(Into::into)).into();
+        for (site, _) in BTreeSet::from_iter(roster.iter().map(|it| (&it.site, &it.machine))) {
+            *count.machines.entry(site.clone()).or_default() += 1;
+        }
+        self.count = count;
+    }
+
+    pub fn note_enrolled<'a>(&mut self, workers: impl Iterator<Item = &'a Registration>) {
+        let mut enrolled = Vec::from_iter(workers.map(|Registration { id, machine, api, folder, .. }| Enrolled {
+            id: *id,
+            machine: machine.clone(),
+            api: api.clone(),
+            folder: folder.id.map(Into::into),
+        }));
+        enrolled.sort_by_key(|worker| worker.id);
+        // An unchanged one keeps its allocation, so that it is compared by its address.
+        self.enrolled = self.enrolled.take().filter(|known| **known == enrolled).or(Some(enrolled.into()));
     }
 
     /// Returns whether that is news.

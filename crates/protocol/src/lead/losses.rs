@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 
 use freewheel_model::{BlockId, Hash};
 
-use super::{Lead, growth::Growth, members::Member};
+use super::{Lead, members::Member};
 use crate::{DatasetId, Outcome, Registration, Time, WorkerId, keys, post::Post};
 
 #[derive(Default)]
@@ -55,9 +55,7 @@ impl Lead {
 
     /// Whether to read the roster now: at once when something goes missing, and then whenever the store `is_read` anyway.
     pub fn wants_the_roster(&mut self, is_read: bool) -> bool {
-        let is_for_others = self.attendance.wants_the_roster(is_read, &self.members)
-            | self.way_out.wants_the_roster()
-            | (is_read && self.growth.wants_the_roster(&self.members));
+        let is_for_others = self.attendance.wants_the_roster(is_read, &self.members) | self.way_out.wants_the_roster();
         let is_wanted = if self.storage.missing.is_empty() {
             self.losses = Losses::default();
             is_for_others
@@ -74,7 +72,11 @@ impl Lead {
     /// Takes the roster from what was read of the store, if it is among that.
     pub fn learn_from_store(&mut self, now: Time, read: &Outcome, post: &mut Post) {
         // That worker may be back already, so that nothing else would show that the roster has been shorter.
-        if read.entries.iter().any(|entry| entry.key == keys::DEPARTURE && self.growth.is_older_than(entry.revision)) {
+        if read
+            .entries
+            .iter()
+            .any(|entry| entry.key == keys::DEPARTURE && self.attendance.is_older_than(entry.revision))
+        {
             self.attendance.ask_again();
         }
         let mut entries = Vec::from_iter(read.entries.iter().filter(|entry| entry.key.starts_with(keys::WORKERS)));
@@ -86,8 +88,8 @@ impl Lead {
             entries.iter().filter_map(|it| serde_json::from_slice(&it.value).ok()).collect();
         self.way_out.handle_roster(workers.iter());
         self.attendance.note_moves(workers.iter().filter(|worker| worker.site == self.site));
-        self.attendance.note_other_sites(workers.iter().filter(|worker| worker.site != self.site));
-        self.growth = Growth::of(&self.site, &workers, read);
+        self.attendance.note_enrolled(workers.iter().filter(|worker| worker.site == self.site));
+        self.attendance.note_count(&workers, read.revision);
         let roster =
             workers.iter().filter(|worker| worker.site == self.site).map(|it| (it.id, it.machine.clone())).collect();
         self.plan_is_stale |= self.attendance.handle_roster(&roster);

@@ -15,7 +15,6 @@ mod curator;
 mod deputies;
 mod directing;
 mod former_folders;
-mod growth;
 mod guests;
 mod health;
 mod hedging;
@@ -37,6 +36,7 @@ mod room;
 mod spares;
 mod summary;
 mod views;
+mod voting;
 mod watch;
 mod way_out;
 mod witnesses;
@@ -56,7 +56,6 @@ use copies::LoneRack;
 use curator::Curator;
 use freewheel_iteration::UnitId;
 
-use growth::Growth;
 use hedging::Arrivals;
 use lateness::Lateness;
 use losses::Losses;
@@ -69,8 +68,8 @@ use release::{Handover, Leaver};
 use relief::Relief;
 use returns::Returns;
 use spares::Spares;
+use voting::Voting;
 use way_out::WayOut;
-pub(crate) use witnesses::have_all_witnessed;
 
 use crate::{
     BlobName, Config, DatasetId, ModelId, RunId, Term, Time, TrackId, WorkerId,
@@ -125,13 +124,11 @@ pub(crate) struct Lead {
     room: SiteRoom,
     attendance: Attendance,
     returns: Returns,
-    growth: Growth,
+    voting: Voting,
     /// The members that keep a replica of the catalog.
     replicating: BTreeSet<WorkerId>,
     /// A version that too few of those have, and since when.
     unreplicated: Option<(u64, Time)>,
-    /// A version that the site's disks have yet to witness, and since when.
-    unwitnessed: Option<(u64, Time)>,
     losses: Losses,
     curator: Curator,
     spares: Spares,
@@ -187,10 +184,9 @@ impl Lead {
             room: SiteRoom::default(),
             attendance: Attendance::default(),
             returns: Returns::default(),
-            growth: Growth::default(),
+            voting: Voting::new(now, config.nonce),
             replicating: BTreeSet::new(),
             unreplicated: None,
-            unwitnessed: None,
             losses: Losses::default(),
             curator: Curator::default(),
             spares: Spares::new(config),
@@ -256,8 +252,12 @@ impl Lead {
         if beat.is_some() || plan_is_due {
             self.keep_watch(now, beat, directory, post);
         }
+        self.follow_electorate(now, directory, post);
         if let Some(coordinator) = directory.coordinator {
-            self.report_witnesses(now, coordinator.worker, directory, post);
+            if self.mustering.is_empty() {
+                self.direct_replicas(post);
+            }
+            self.report_witnesses(coordinator.worker, post);
         }
         if self.reduce(post) {
             (self.plan_is_stale, self.next_plan) = (true, now);

@@ -39,6 +39,7 @@ impl Lead {
         self.tend_archive(now, &orders, post, &mut plan);
         self.tend_spares(now, &orders, directory, post, &mut plan);
         self.requests = std::mem::take(&mut plan.requests);
+        self.note_who_has_only_a_vote(&orders, post);
 
         self.room = self.site_room();
 

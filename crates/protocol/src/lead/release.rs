@@ -1,5 +1,5 @@
 //! The one definition of *drained*: all that is in a worker's folder has been seen in [enough](super::copies) other places,
-//! with the spares that the remaining disks allow, or is dead. That includes its replica of the catalog.
+//! with the spares that the remaining disks allow, or is dead. That includes its replica of the catalog, and its vote.
 //!
 //! It is asked of the leaver's own blobs, so nothing else that goes on at the site can hold a drain up, or excuse one.
 //! That takes in the blobs that it cannot read, and every version of a block, since these orders may be too old to say
@@ -32,6 +32,8 @@ const WORTH_TELLING: Duration = Duration::from_secs(2);
 pub(super) struct Leaver {
     pub since: Time,
     pub version: u64,
+    /// It has once had all else handed over. Only then are the voters changed for it, since they may become fewer.
+    pub has_only_its_vote: bool,
 }
 
 /// The leavers that some datasets keep from going.
@@ -44,7 +46,7 @@ pub(super) struct Handover {
 
 impl Lead {
     pub(super) fn note_leavers(&mut self, now: Time) {
-        let new = Leaver { since: now, version: self.catalog_version() };
+        let new = Leaver { since: now, version: self.catalog_version(), has_only_its_vote: false };
         let leavers = self.members.alive.iter().filter(|(_, member)| member.profile.draining);
         self.leaving = leavers.map(|(&id, _)| (id, self.leaving.get(&id).copied().unwrap_or(new))).collect();
     }
@@ -141,7 +143,20 @@ impl Lead {
         self.members.alive.get(&worker).map_or(0, |member| member.profile.folder_replaced_at)
     }
 
+    pub(super) fn note_who_has_only_a_vote(&mut self, orders: &Orders, post: &Post) {
+        for id in Vec::from_iter(self.leaving.keys().copied().filter(|&id| self.has_handed_over_data(id, orders, post)))
+        {
+            self.leaving.entry(id).and_modify(|leaver| leaver.has_only_its_vote = true);
+        }
+    }
+
     pub(super) fn has_handed_over(&self, worker: WorkerId, orders: &Orders, post: &Post) -> bool {
+        self.has_handed_over_data(worker, orders, post)
+            && self.can_spare_the_vote_of(worker)
+            && self.can_spare_the_replica_of(worker, post)
+    }
+
+    fn has_handed_over_data(&self, worker: WorkerId, orders: &Orders, post: &Post) -> bool {
         let Some(holdings) = post.holdings_of(worker).filter(|_| self.leaving.contains_key(&worker)) else {
             return false;
         };
@@ -155,7 +170,6 @@ impl Lead {
         });
         holdings.newest.is_none_or(are_all_accounted_for)
             && is_former_folder_accounted_for
-            && self.can_spare_the_replica_of(worker, post)
             && self.handovers().all(|it| !it.kept.contains(&worker))
     }
 
@@ -167,6 +181,8 @@ impl Lead {
              workers that are down, or mend what `freewheel doctor` calls lost"
         } else if is_late && !self.can_spare_the_replica_of(worker, post) {
             "too few other machines have a replica of the catalog, and a new one needs etcd and a disk that is well"
+        } else if is_late && self.leaving[&worker].has_only_its_vote && !self.can_spare_the_vote_of(worker) {
+            "a change of the catalog's voters needs etcd and most of them; start the silent ones in `freewheel workers`"
         } else if is_late && self.casts.values().any(|cast| cast.has_no_room_without(worker)) {
             "a running job needs its memory; wait for that job, cancel it, or add workers"
         } else {

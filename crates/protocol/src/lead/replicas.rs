@@ -9,22 +9,16 @@ use crate::{
     Term, Time, WorkerId,
     notice::{Notice, Replicated},
     post::Post,
-    worker::Holder,
 };
 
-/// Two are waited for, so one can be replaced, or be slow, at no cost to any client.
+/// The coordinator chooses the site's [voters](crate::Voters) among these.
 const REPLICAS: usize = 3;
 /// A site is shown as short of copies once a version has been in too few for this long.
 const LONGEST_LAG: Duration = Duration::from_secs(10);
 
-/// The latest version that is in the replicas of one machine of a site, and in [enough](super::copies) if that many are well.
-pub(super) struct Reach {
-    pub once: u64,
-    pub twice: u64,
-}
-
 impl Lead {
-    /// Chooses who keeps one, and passes the coordinator's deltas on to them. The lead comes first, since it can reach the store.
+    /// Chooses who keeps one, and passes the coordinator's deltas on to them. A voter keeps one for as long as it votes.
+    /// Of the others the lead comes first, since it can reach the store.
     pub(super) fn direct_replicas(&mut self, post: &mut Post) {
         let mut candidates = Vec::from_iter(self.replicas(post));
         candidates.sort_by_cached_key(|&(id, _, replica)| {
@@ -34,11 +28,13 @@ impl Lead {
                 replica.is_failing,
                 !stays,
                 !is_well,
+                !self.is_a_voter(id),
                 id != post.me(),
                 !self.replicating.contains(&id),
                 Reverse(replica.version),
             )
         });
+        let voters = Vec::from_iter(candidates.iter().map(|&(id, ..)| id).filter(|&id| self.is_a_voter(id)));
         let mut machines = BTreeSet::new();
         candidates.retain(|&(_, machine, _)| machines.insert(machine));
         let rack_of = |&(id, _, replica): &(_, _, Replicated)| {
@@ -50,7 +46,7 @@ impl Lead {
         {
             candidates.swap(REPLICAS - 1, apart);
         }
-        let chosen = BTreeSet::from_iter(candidates.into_iter().take(REPLICAS).map(|(id, ..)| id));
+        let chosen = BTreeSet::from_iter(candidates.into_iter().take(REPLICAS).map(|(id, ..)| id).chain(voters));
         self.replicating.difference(&chosen).for_each(|&id| post.tell(id, Notice::Replicate(Term::default())));
         for &id in &chosen {
             post.tell(id, Notice::Replicate(self.term));
@@ -65,28 +61,6 @@ impl Lead {
     /// `None` if no worker here could keep one.
     pub(super) fn best_replica(&self, post: &Post) -> Option<u64> {
         self.replicas(post).map(|(.., replica)| replica.version).max()
-    }
-
-    /// `None` if no disk takes a replica. Nothing waits then, or disks that are all full could never be given room.
-    pub(super) fn reach_of_replicas(&self, post: &Post) -> Option<Reach> {
-        let mut replicas = Vec::from_iter(self.replicas(post).map(|(id, _, replica)| (id, replica)));
-        replicas.sort_by_key(|(_, replica)| Reverse(replica.version));
-        let works = |(id, replica): &&(_, Replicated)| self.replicating.contains(id) && !replica.is_failing;
-        let (working, once) = (replicas.iter().filter(works).count(), replicas.first()?.1.version);
-        let well = replicas.iter().filter(works).map(|it| it.0).filter(|&id| self.has_a_prompt_disk(id, post));
-        // Where the rule cannot be met, even a leaver's is better than no second.
-        let (can_be_enough, can_be_two) = (self.are_enough(well.clone()), well.count() > 1);
-        let suffice = |count: &usize| {
-            let best = replicas[..*count].iter().map(|it| it.0);
-            match can_be_enough {
-                true => self.are_enough(best),
-                false => {
-                    BTreeSet::from_iter(best.map(|id| self.members.machine_of(id))).len() > usize::from(can_be_two)
-                }
-            }
-        };
-        let twice = (1..=replicas.len()).find(suffice).map_or(once, |count| replicas[count - 1].1.version);
-        (working > 0).then_some(Reach { once, twice })
     }
 
     pub(super) fn catalog_version(&self) -> u64 {
@@ -108,10 +82,8 @@ impl Lead {
             return self.are_enough_without(leaver, self.replicas_with(version, post).into_iter().filter(vouches));
         }
         // The last machines of a site leave the catalog to another.
-        let has_it =
-            |lead: Holder| post.heard(lead.worker)?.site_synced.as_ref().filter(|it| it.count.secured >= version);
         let is_empty = self.planned.as_ref().is_some_and(|orders| orders.models.is_empty());
-        is_empty || self.spares.partners().any(|lead| has_it(lead).is_some())
+        is_empty || self.voting.best_staying >= Some(version)
     }
 
     pub(super) fn watch_replicas(&mut self, now: Time, post: &Post) {

@@ -10,6 +10,7 @@
 //! ```
 
 mod archive;
+mod ballots;
 mod downward;
 mod routes;
 mod spares;
@@ -18,6 +19,7 @@ mod upward;
 use std::{collections::BTreeMap, sync::Arc};
 
 pub(crate) use archive::*;
+pub(crate) use ballots::*;
 pub(crate) use downward::*;
 use freewheel_model::Layout;
 pub(crate) use routes::*;
@@ -93,7 +95,11 @@ notices! {
     Replicate replicate: Term,
     Replicated replicated: Replicated,
     SiteWitnessed site_witnessed: SiteWitnessed,
-    SiteSynced site_synced: SiteSynced,
+    SiteRoster site_roster: crate::SiteRoster,
+    Electorate electorate: Electorate,
+    Rolls rolls: Rolls,
+    Ballot ballot: Ballot,
+    SiteBallots site_ballots: Arc<SiteBallots>,
     Recalled recalled: BTreeMap<BlobName, Manifest>,
     Trade trade: Arc<Trade>,
     Covers covers: Arc<Covers>,

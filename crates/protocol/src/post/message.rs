@@ -95,6 +95,7 @@ impl Slot {
                 | Topic::Archive
                 | Topic::Delta(_)
                 | Topic::Covers
+                | Topic::SiteRoster
                 | Topic::Recalled,
             ) => Class::Setup,
             Self::Notice(_) | Self::Errand(..) => Class::Control,

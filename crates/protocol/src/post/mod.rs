@@ -348,6 +348,10 @@ impl Post {
         self.peers.get(&id).map(|peer| peer.link.queueing()).unwrap_or_default()
     }
 
+    pub fn latest_round_trip(&self, id: WorkerId) -> Time {
+        self.round_trip(id) + self.queueing(id)
+    }
+
     pub fn round_trip(&self, id: WorkerId) -> Time {
         self.peers.get(&id).map(|peer| peer.link.least_round_trip()).unwrap_or_default()
     }

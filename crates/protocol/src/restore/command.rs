@@ -4,10 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use freewheel_model::Hash;
 
-use super::{
-    Backup, Offer, PAUSE, Plan, RestoredStore, Source, Stage, Strays, Summary, Survey, clearance::Clearance, put_all,
-    read,
-};
+use super::{Backup, Offer, PAUSE, Plan, RestoredStore, Source, Stage, Strays, Summary, Survey, put_all, read};
 use crate::{Change, Leap, Lineage, Numbers, Tombstone, Transaction, Writes, catalog::json, keys};
 
 /// A worker that writes nothing of its replica for this long has stopped, and all begins again.
@@ -67,7 +64,7 @@ impl<S: RestoredStore> Restore<'_, S> {
 
     /// `None` if a part of the store has been shut out. All that was read or written may have been that part's alone.
     async fn attempt(&self) -> Result<Option<Survey>, Obstacle> {
-        let found = read(self.store, &[keys::RESTORE_PLAN, keys::MODELS, keys::OFFERS, keys::LINEAGE]).await;
+        let found = read(self.store, &[keys::RESTORE_PLAN, keys::MODELS]).await;
         let (former, token) = (Plan::among(&found).map(|(plan, _)| plan), self.token);
         let cluster = self.cluster.or(former.and_then(|plan| plan.cluster));
         // A cluster that was founded by mistake has nothing to lose, until it has a model.
@@ -77,9 +74,7 @@ impl<S: RestoredStore> Restore<'_, S> {
             return Err(Obstacle::OtherCluster);
         }
         let has_written = former.is_some_and(Plan::has_begun_to_fill);
-        let is_in_doubt = former.is_some_and(|plan| plan.is_in_doubt && plan.stage != Stage::Done);
-        let is_outdated = is_known_to_be_outdated(&found);
-        let mut plan = Plan { token, cluster, stage: Stage::Gathering, has_written, is_in_doubt, is_outdated };
+        let mut plan = Plan { token, cluster, stage: Stage::Gathering, has_written };
         self.replace(former.map(|plan| plan.token), plan, self.closing.clone()).await?;
         if self.store.shut_out_strays(Strays::Differing).await? {
             return Ok(None);
@@ -93,18 +88,13 @@ impl<S: RestoredStore> Restore<'_, S> {
             let survey = match gathered {
                 Ok(survey) => survey,
                 Err(Obstacle::NoCopy) if occupant.is_some() && !plan.has_written => {
-                    return self
-                        .withdraw(Plan { is_in_doubt: false, is_outdated: false, ..plan }, false)
-                        .await
-                        .and(Err(Obstacle::NothingNewer));
+                    return self.withdraw(plan).await.and(Err(Obstacle::NothingNewer));
                 }
-                Err(obstacle) => return self.withdraw(plan, false).await.and(Err(obstacle)),
+                Err(obstacle) => return self.withdraw(plan).await.and(Err(obstacle)),
             };
-            let refused = Plan { is_in_doubt: is_in_doubt || survey.casts_doubt_on_the_store(), ..plan };
-            let may_be_cleared = survey.is_the_store_the_latest() && !is_outdated;
             let survey = match self.approve(survey) {
                 Ok(survey) => survey,
-                Err(obstacle) => return self.withdraw(refused, may_be_cleared).await.and(Err(obstacle)),
+                Err(obstacle) => return self.withdraw(plan).await.and(Err(obstacle)),
             };
             if self.store.shut_out_strays(Strays::DifferingOrSilent).await? {
                 return Ok(None);
@@ -127,13 +117,7 @@ impl<S: RestoredStore> Restore<'_, S> {
     }
 
     /// Opens the store as it was. An empty one stays closed once a cluster's worker has come, since that would only stop.
-    /// So does one that is in doubt, which they would serve.
-    async fn withdraw(&self, plan: Plan, may_be_cleared: bool) -> Result<(), Obstacle> {
-        let is_suspect = (plan.is_in_doubt || plan.is_outdated) && plan.cluster.is_some() && !plan.has_written;
-        if let Some(reopening) = self.reopening.clone().filter(|_| is_suspect) {
-            let clearance = may_be_cleared.then(|| json(&Clearance { machines: self.machines.clone(), reopening }));
-            return self.amend(plan, vec![(keys::RESTORE_CLEARANCE.into(), clearance)]).await.map(drop);
-        }
+    async fn withdraw(&self, plan: Plan) -> Result<(), Obstacle> {
         let offers = offers_among(&read(self.store, &[keys::OFFERS]).await);
         let is_awaited = plan.cluster.is_none() && offers.iter().any(|offer| offer.cluster.is_some());
         let Some(reopening) = self.reopening.clone().filter(|_| !plan.has_written && !is_awaited) else {
@@ -215,14 +199,18 @@ impl<S: RestoredStore> Restore<'_, S> {
         Ok(revision)
     }
 
-    /// Leaves the store as after a stop of the whole cluster, at which those that have not offered were forgotten.
+    /// Leaves the store as after a stop of the whole cluster. Those that have not offered are forgotten only if a loss is
+    /// accepted, since what only they hold is then called lost.
     async fn finish(&self, plan: Plan, survey: &Survey) -> Result<(), Obstacle> {
-        let revision = self.amend(plan, deletions(&[keys::WORKERS, keys::SITES, keys::SEATS])).await?;
+        let revision = self.amend(plan, deletions(&[keys::WORKERS, keys::SEATS])).await?;
         let roster = survey.offers.iter().map(|offer| {
             let mut worker = offer.worker.clone();
             worker.folder.replaced_at = worker.folder.replaced_at.min(survey.best.numbers.reserved_below);
             (keys::worker(worker.id), json(&worker))
         });
+        let recorded = crate::Catalog::decode(&read(self.store, &[keys::ROSTERS]).await).unwrap_or_default().rosters;
+        let absent = survey.absent_among(&recorded).filter(|_| !self.accepts_loss);
+        let roster = roster.chain(absent.map(|worker| (keys::worker(worker.id), json(&worker))));
         let seats = survey.best.numbers.sites.iter().map(|(name, site)| (keys::lead_seat(name), json(&site.lead)));
         put_all(self.store, revision, roster.chain(seats).collect()).await.ok_or(Obstacle::Superseded)?;
 
@@ -267,24 +255,18 @@ impl<S: RestoredStore> Restore<'_, S> {
     }
 }
 
-/// Why a restore cannot be cancelled.
+/// A restore that has begun to fill the store cannot be cancelled.
 #[derive(Debug)]
-pub enum Uncancellable {
-    HasBegunToFill,
-    /// A worker has offered changes that the store lacks.
-    Outdated,
-}
+pub struct Uncancellable;
 
-/// Opens the store as it was before a restore that was refused or interrupted, on the operator's word that it needed none.
+/// Opens the store as it was before a restore that was interrupted.
 pub async fn cancel_restore(store: &impl RestoredStore, reopening: Writes) -> Result<(), Uncancellable> {
     loop {
-        let entries = read(store, &[keys::RESTORE_PLAN, keys::OFFERS, keys::LINEAGE]).await;
+        let entries = read(store, &[keys::RESTORE_PLAN]).await;
         let found = Plan::among(&entries);
         let Some((plan, revision)) = found.filter(|(plan, _)| plan.stage != Stage::Done) else { return Ok(()) };
         if plan.has_begun_to_fill() {
-            return Err(Uncancellable::HasBegunToFill);
-        } else if is_known_to_be_outdated(&entries) {
-            return Err(Uncancellable::Outdated);
+            return Err(Uncancellable);
         }
         // By its token, a run that is still waiting knows that it has been superseded.
         let ended = (keys::RESTORE_PLAN.into(), Some(json(&Plan { token: !plan.token, stage: Stage::Done, ..plan })));
@@ -294,20 +276,11 @@ pub async fn cancel_restore(store: &impl RestoredStore, reopening: Writes) -> Re
     }
 }
 
-/// Whether an offer to the restore that stands, in this run or an earlier one, has shown that the store lacks changes.
-fn is_known_to_be_outdated(entries: &[crate::Entry]) -> bool {
-    let Some((plan, _)) = Plan::among(entries).filter(|(plan, _)| plan.stage != Stage::Done) else { return false };
-    let stored = Vec::from_iter(entries.iter().filter(|entry| entry.key == keys::LINEAGE).cloned());
-    let stored = crate::Catalog::decode(&stored).unwrap_or_default().lineage;
-    let is_ours = |offer: &Offer| plan.cluster.is_none() || offer.cluster == plan.cluster;
-    plan.is_outdated || offers_among(entries).iter().any(|it| is_ours(it) && it.has_its_disk() && !stored.has(it.heard))
-}
-
-pub(super) fn offers_among(entries: &[crate::Entry]) -> Vec<Offer> {
+fn offers_among(entries: &[crate::Entry]) -> Vec<Offer> {
     let offers = entries.iter().filter(|entry| entry.key.starts_with(keys::OFFERS));
     offers.filter_map(|entry| serde_json::from_slice(&entry.value).ok()).collect()
 }
 
-pub(super) fn deletions(prefixes: &[&str]) -> Writes {
+fn deletions(prefixes: &[&str]) -> Writes {
     prefixes.iter().map(|&prefix| (prefix.into(), None)).collect()
 }

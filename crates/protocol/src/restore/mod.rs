@@ -4,15 +4,13 @@
 //!
 //! 1. The command writes a [`Plan`]. No worker registers while that stands. Each [offers](take_part) what its disk knows.
 //! 2. The command [surveys](Survey) the offers. Unless told to accept a loss, it goes on only if they show that no client
-//!    was told of a later version than the best that it can have. If it does not go on, it opens the store as it was,
-//!    unless the workers that wait would then serve a catalog that may be out of date. Only the operator can say that it is not,
-//!    or [all the disks together](clearance).
+//!    was told of a later version than the best that it can have. If it does not go on, it opens the store as it was.
+//!    That is safe even if the store is out of date, since the [voters](crate::Voters) would refuse it.
 //! 3. It empties the catalog, and has that version written.
 //! 4. It gives the catalog a [lineage](crate::Lineage::after_a_restore) that every worker accepts, and ends the plan.
 //!
 //! Every write is guarded by the plan's revision. So any step may be repeated, and a late write does nothing.
 
-mod clearance;
 mod command;
 mod offering;
 mod survey;
@@ -99,12 +97,6 @@ struct Plan {
     /// Whether some run has begun to replace the catalog. The store can then no longer be opened as it was.
     #[serde(default)]
     has_written: bool,
-    /// Whether some run has found that the catalog may be out of date. Nor is the store opened as it was then.
-    #[serde(default)]
-    is_in_doubt: bool,
-    /// Whether the offers to an earlier run have proved that it is. Not even the operator can open the store then.
-    #[serde(default)]
-    is_outdated: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,9 +1,9 @@
-//! A worker's part in a restore, which it plays before it registers. It changes nothing on its disk.
+//! A worker's part in a restore, which it plays before it registers. It changes nothing that its disk knows.
 
 use freewheel_model::Hash;
 use serde::{Deserialize, Serialize};
 
-use super::{Backup, PAUSE, Plan, RestoredStore, Stage, Summary, clearance::Clearance, read};
+use super::{Backup, PAUSE, Plan, RestoredStore, Stage, Summary, read};
 use crate::{FolderTag, Mark, Registration, Transaction, catalog::json, keys};
 
 /// What one worker's disk knows of the catalog.
@@ -40,19 +40,14 @@ pub async fn take_part<F: Future<Output = Option<Backup>>>(
 ) {
     let (key, value, mut uploaded_for) = (keys::offer(offer.worker.id), json(offer), None);
     let own_turn = offer.replica.as_ref().map(|replica| Stage::Uploading(offer.worker.id, replica.lineage.mark()));
-    let mut has_tried_at = None;
     loop {
-        let entries = read(store, &[keys::RESTORE_PLAN, keys::RESTORE_CLEARANCE, &key]).await;
+        let entries = read(store, &[keys::RESTORE_PLAN, &key]).await;
         let Some((plan, revision)) = Plan::among(&entries).filter(|(plan, _)| plan.stage != Stage::Done) else {
             return;
         };
         if !entries.iter().any(|entry| entry.key == key && entry.value == value) {
             let (guard, writes) = ((keys::RESTORE_PLAN.into(), revision), vec![(key.clone(), Some(value.clone()))]);
             store.transact(&Transaction { guard: Some(guard), writes, ..Transaction::default() }).await;
-        } else if let Some(clearance) = Clearance::among(&entries, revision)
-            && has_tried_at.replace(revision) != Some(revision)
-        {
-            clearance.grant_if_due(store, plan, revision).await;
         } else if Some(plan.stage) == own_turn
             && uploaded_for.replace(revision) != Some(revision)
             && let Some(replica) = read_replica().await.filter(|replica| replica.summary() == offer.replica)

@@ -1,8 +1,8 @@
 //! Which copy of the catalog is the best, and whether a client can have been told of a later one.
 //!
-//! The cluster confirms on as few disks as are up, which may be one, and that one may have joined after the others went
-//! down. So no majority proves anything. A copy is *whole* only if every disk of its own roster has been offered, and a
-//! disk of every machine that the operator names, and none has heard of more. journal/complete-restores.md has the argument.
+//! A copy is *whole* if most of the [voters](Voters) that it names have come, and no disk has heard of more. A copy from
+//! before format 12 names none, and any one disk could confirm then. So it needs every disk of its own roster, and a disk of
+//! every machine that the operator names.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,7 +13,9 @@ use freewheel_model::Hash;
 use serde::{Deserialize, Serialize};
 
 use super::Offer;
-use crate::{Catalog, FolderTag, Leap, Lineage, Mark, Numbers, Registration, keys};
+use crate::{
+    Catalog, Enrolled, FolderTag, Leap, Lineage, Mark, Numbers, Registration, SiteRoster, Voter, Voters, Writes, keys,
+};
 
 /// As much of a copy of the catalog as it takes to choose among them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -24,14 +26,16 @@ pub struct Summary {
     pub leaps: Vec<Leap>,
     #[serde(default)]
     pub folders: Arc<BTreeSet<FolderTag>>,
+    #[serde(default)]
+    pub voters: Arc<Voters>,
 }
 
 impl Summary {
-    pub const KEYS: [&str; 4] = [keys::LINEAGE, keys::NUMBERS, keys::LEAPS, keys::FOLDERS];
+    pub const KEYS: [&str; 5] = [keys::LINEAGE, keys::NUMBERS, keys::LEAPS, keys::FOLDERS, keys::VOTERS];
 
     pub fn of(catalog: Catalog) -> Option<Self> {
-        let Catalog { lineage, numbers, leaps, folders, .. } = catalog;
-        (lineage.confirmations() > 0).then_some(Self { lineage, numbers: numbers?, leaps, folders })
+        let Catalog { lineage, numbers, leaps, folders, voters, .. } = catalog;
+        (lineage.confirmations() > 0).then_some(Self { lineage, numbers: numbers?, leaps, folders, voters })
     }
 
     /// Whether this copy has all the changes up to that version. Its lineage also accepts those that a restore left out.
@@ -147,23 +151,51 @@ impl Survey {
         self.expected().unwrap_or(0).saturating_sub(self.disks(Offer::has_its_disk))
     }
 
-    pub fn has_every_disk(&self) -> bool {
-        self.are_all_there(Offer::has_its_disk)
+    /// The machines of the best copy's voters whose disks have not come.
+    pub fn absent_voters(&self) -> BTreeSet<&str> {
+        self.best.voters.all().filter(|voter| !self.has_come(voter)).map(|voter| voter.machine.as_str()).collect()
     }
 
-    /// Whether every disk is there to show that no change at all was made beyond the best copy.
+    /// The workers of these rosters for which no offer speaks.
+    pub(super) fn absent_among(&self, rosters: &BTreeMap<String, SiteRoster>) -> impl Iterator<Item = Registration> {
+        let speaks_for = |offer: &Offer, worker: &Enrolled| {
+            offer.worker.id == worker.id || worker.folder.is_some_and(|folder| offer.folders.contains(&folder))
+        };
+        let all = rosters.iter().flat_map(|(site, roster)| roster.iter().map(move |worker| (site, worker)));
+        all.filter(move |(_, worker)| !self.offers.iter().any(|offer| speaks_for(offer, worker))).map(
+            |(site, worker)| {
+                let (Enrolled { id, machine, api, .. }, site) = (worker.clone(), site.clone());
+                let (folder, inode, voter_ids, store_distance) = Default::default();
+                Registration { id, site, machine, api, folder, inode, voter_ids, store_distance }
+            },
+        )
+    }
+
+    fn has_come(&self, voter: &Voter) -> bool {
+        self.offers.iter().any(|offer| offer.worker.voter_ids.contains(&voter.id))
+    }
+
+    fn has_most_voters(&self) -> bool {
+        !self.best.voters.current.is_empty() && self.best.voters.have_a_majority(|voter| self.has_come(voter))
+    }
+
+    /// Whether one of the disks that have come would know of any change that a client was told of.
+    pub fn has_enough_disks(&self) -> bool {
+        if self.best.voters.current.is_empty() {
+            self.are_all_there(Offer::has_its_disk)
+        } else {
+            self.has_most_voters()
+        }
+    }
+
     pub fn is_whole(&self) -> bool {
-        !self.lacks_changes() && self.has_every_disk()
+        !self.lacks_changes() && self.has_enough_disks()
     }
 
-    /// Whether the store has all that any copy or any worker that has come knows.
-    pub(super) fn is_the_store_the_latest(&self) -> bool {
-        self.source == Source::Store && self.offers.iter().all(|offer| self.best.lineage.has(offer.heard))
-    }
-
-    /// Whether some disk knows more than the store, or has not come to say.
-    pub(super) fn casts_doubt_on_the_store(&self) -> bool {
-        !(self.is_the_store_the_latest() && self.has_every_disk())
+    /// Names new voters, unless most of the best copy's have come.
+    pub fn voters_anew(&self) -> Writes {
+        let workers = self.offers.iter().map(|offer| &offer.worker);
+        if self.has_most_voters() { Writes::new() } else { Voters::first_among(workers).writes() }
     }
 
     fn are_all_there(&self, counts: fn(&Offer) -> bool) -> bool {

@@ -25,11 +25,6 @@ impl Directory {
         post.heard(holder.worker)?.orders.as_ref().filter(|orders| orders.term >= holder.term)
     }
 
-    /// Whether the cluster has never had another.
-    pub fn has_one_site(&self) -> bool {
-        self.leads.len() <= 1
-    }
-
     pub fn of_site(site: &str, lead: Holder) -> Self {
         Self { coordinator: None, leads: [(site.to_owned(), lead)].into() }
     }

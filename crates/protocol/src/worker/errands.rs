@@ -8,13 +8,12 @@ use std::time::Duration;
 use super::Running;
 use crate::{
     Output, Refusal, Reply, Request, Time, WorkerId,
-    lead::have_all_witnessed,
     post::{Errand, Message},
 };
 
-const REPEAT: Duration = Duration::from_secs(1);
+pub(super) const REPEAT: Duration = Duration::from_secs(1);
 const MOST_HOPS: u8 = 4;
-const MOST_HELD: usize = 1000;
+pub(super) const MOST_HELD: usize = 1000;
 
 pub(super) struct Asked {
     request: Request,
@@ -45,10 +44,6 @@ impl Running {
     }
 
     pub(super) fn pass_on(&mut self, now: Time, errand: Errand) {
-        let is_for_witnesses = matches!(errand.request, Some(Request::Witness(_))) && errand.site == self.config.site;
-        if is_for_witnesses && self.lead.is_some() && self.awaiting_witnesses.len() < MOST_HELD {
-            self.awaiting_witnesses.insert((errand.asker, errand.id), (now + REPEAT, errand.clone()));
-        }
         match self.next_stop(&errand) {
             Some(stop) if stop == self.config.id => self.deal_with(now, errand),
             Some(stop) if errand.hops < MOST_HOPS => {
@@ -72,6 +67,7 @@ impl Running {
             None if errand.site == self.config.site => Some(errand.asker),
             None => lead_of(&errand.site),
             Some(_) if self.lead.is_none() => lead_of(&self.config.site),
+            Some(Request::Witness(_) | Request::Vouch) => Some(self.config.id),
             Some(
                 Request::Workers { site }
                 | Request::Guests { site }
@@ -85,6 +81,7 @@ impl Running {
     fn deal_with(&mut self, now: Time, errand: Errand) {
         let reply = match (&errand.request, &mut self.lead, &mut self.coordinator) {
             (None, ..) => return self.deliver(errand),
+            (Some(Request::Witness(_) | Request::Vouch), ..) => return self.await_voters(now, errand),
             // That site's seat still names an earlier worker at this address.
             (
                 Some(
@@ -112,7 +109,7 @@ impl Running {
             (Some(Request::Copies { dataset, .. }), Some(lead), _) => {
                 lead.copies_of(now, *dataset, &self.post).map(Reply::Locations)
             }
-            (Some(_), Some(_), Some(coordinator)) => return coordinator.receive(now, errand),
+            (Some(_), Some(lead), Some(coordinator)) => return coordinator.receive(now, errand, || lead.call_roll()),
             _ => None,
         };
         match reply {
@@ -130,24 +127,17 @@ impl Running {
         }
     }
 
-    /// The other leads' word gets here a crossing sooner than the coordinator's answer, which is asked for all the same.
-    pub(super) fn answer_for_witnesses(&mut self, now: Time) {
-        self.awaiting_witnesses.retain(|_, (expires, _)| now < *expires);
-        let is_witnessed = |errand: &Errand| match errand.request {
-            Some(Request::Witness(count)) => have_all_witnessed(count, &self.directory, &self.post),
-            _ => false,
-        };
-        let witnessed = self.awaiting_witnesses.extract_if(.., |_, (_, errand)| is_witnessed(errand));
-        for (_, (_, errand)) in Vec::from_iter(witnessed) {
-            self.pass_on(now, errand.answered(Ok(Reply::Done)));
-        }
-    }
-
     fn deliver(&mut self, errand: Errand) {
         if let Some(reply) = errand.reply.filter(|_| errand.incarnation == self.incarnation)
-            && self.asked.remove(&errand.id).is_some()
+            && let Some(asked) = self.asked.remove(&errand.id)
         {
-            errand.lineage.into_iter().for_each(|lineage| self.host.note_reply(lineage, &mut self.out));
+            if let Some(lineage) = errand.lineage {
+                // The voters also answer for a backup on which no coordinator has yet written.
+                if asked.request.is_of_the_catalog() {
+                    self.host.note_reply(&lineage);
+                }
+                self.out.push(Output::Remember(lineage));
+            }
             self.out.push(Output::Reply(errand.id, reply));
         }
     }

@@ -9,6 +9,7 @@ mod registering;
 mod replica;
 mod seat;
 mod visits;
+mod witnessing;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -20,6 +21,7 @@ use registering::Registering;
 use replica::Replica;
 use seat::Seat;
 use visits::Visits;
+use witnessing::Awaiting;
 
 use crate::{
     BlobName, Config, Incarnation, Input, Lineage, Output, RequestId, Time, TransactionId, WorkerId,
@@ -27,7 +29,7 @@ use crate::{
     host::Host,
     keys,
     lead::Lead,
-    notice::{Bulletin, GuestList, Notice, SiteRoutes},
+    notice::{Ballot, Bulletin, GuestList, Notice, SiteRoutes},
     post::{Errand, Letter, Mailbox, Mailboxes, Message, Post, Relays, Visit},
 };
 
@@ -57,6 +59,8 @@ struct Running {
     directory: Directory,
     lead_seat: Seat,
     coordinator_seat: Seat,
+    /// Since when this lead has had most voters at its site, and a slow link to the coordinator.
+    better_placed_since: Option<Time>,
     /// What it knew of the store's history when it last claimed to coordinate. The claim must find all of that there.
     lineage_at_claim: Arc<Lineage>,
     next_seat_check: Time,
@@ -70,7 +74,8 @@ struct Running {
     visits: Visits,
     asked: BTreeMap<RequestId, Asked>,
     unanswered: Vec<(Time, Errand)>,
-    awaiting_witnesses: BTreeMap<(WorkerId, RequestId), (Time, Errand)>,
+    awaiting_voters: BTreeMap<(WorkerId, Incarnation, RequestId), Awaiting>,
+    ballot: Ballot,
     beat: Duration,
     last_beat: Time,
     /// How often it has been paused or without a lead.
@@ -209,7 +214,9 @@ impl Running {
             routes: Arc::default(),
             asked: start.asked.drain(..).map(ask).collect(),
             unanswered: Vec::new(),
-            awaiting_witnesses: BTreeMap::new(),
+            awaiting_voters: BTreeMap::new(),
+            ballot: Ballot::default(),
+            better_placed_since: None,
             beat: BUSY_BEAT,
             last_beat: now,
             absences: 0,
@@ -294,11 +301,14 @@ impl Running {
         }
         self.retry_unanswered(now);
         self.run_errands(now);
-        self.answer_for_witnesses(now);
+        self.answer_for_voters(now);
         if let Some(coordinator) = &mut self.coordinator {
             for errand in coordinator.poll(now, &self.directory, &mut self.post, &mut self.out) {
                 self.pass_on(now, errand);
             }
+        }
+        if let Some(lead) = &mut self.lead {
+            lead.report_ballots(now, &self.directory, &mut self.post);
         }
         let chores = self.coordinator.iter().flat_map(Coordinator::chores);
         if !chores.clone().map(|chore| chore.id).eq(self.chores.iter().map(|chore| chore.id)) {
@@ -313,6 +323,7 @@ impl Running {
         self.replica.scrub(now, self.config.scrub_interval, &mut self.out);
         self.replica.poll(now, is_wanted, self.host.lineage(), &self.post.library.deltas, &mut self.out);
         self.replica.state(now).into_iter().for_each(|state| self.post.tell(lead.worker, Notice::Replicated(state)));
+        self.cast_ballot(lead);
     }
 
     fn follow_lead(&mut self) {

@@ -21,6 +21,10 @@ use crate::{
 const TURN: Duration = Duration::from_millis(500);
 /// How much longer a worker waits while an heir is there to claim the seat, and does not.
 const DEFERENCE: Duration = Duration::from_secs(5);
+/// A coordinator needs a round trip to most voters for every answer. If that stays this long for so long, and one site has
+/// most of them, that site's lead takes the seat. A change of coordinator is not free, so a quick link is put up with.
+const SLOW_ROUND_TRIP: Duration = Duration::from_millis(500);
+const SLOW_FOR: Duration = Duration::from_secs(5);
 const MEMBERS_PER_PATIENCE: u32 = 100;
 const MOST_PATIENCE: u32 = 4;
 /// However large the site, those who are next in line for a seat put up with no more silence from a holder that has been prompt.
@@ -167,8 +171,20 @@ impl Running {
         });
         let candidates = self.directory.leads.values().filter(|lead| !self.post.is_silent(now, lead.worker, 1));
         let rank = candidates.take_while(|lead| lead.worker != me).count() as u32;
-        let standing = if in_office { Standing::InOffice } else { Standing::Absent };
-        if self.coordinator_seat.is_due(now, me, holder, standing, TURN * rank) {
+        let slow_round_trip =
+            holder.map(|it| self.post.latest_round_trip(it.worker)).filter(|&it| it >= SLOW_ROUND_TRIP);
+        let is_better_placed = slow_round_trip.is_some() && self.has_most_voters_at_its_site(now);
+        self.better_placed_since = is_better_placed.then(|| self.better_placed_since.unwrap_or(now));
+        let standing = match in_office {
+            true if self.better_placed_since.is_some_and(|since| now >= since + SLOW_FOR) => Standing::Misplaced,
+            true => Standing::InOffice,
+            false => Standing::Absent,
+        };
+        // The store may name a new holder long before that one's own word has crossed a slow link.
+        let answers = holder.is_some_and(|it| !self.post.is_silent(now, it.worker, 1));
+        let time_for_word = slow_round_trip.filter(|_| answers).unwrap_or_default();
+        let delay = if standing == Standing::Misplaced { Duration::ZERO } else { TURN * rank + time_for_word };
+        if self.coordinator_seat.is_due(now, me, holder, standing, delay) {
             self.lineage_at_claim = self.host.lineage().clone();
             self.out.transact(|id| {
                 let mut claim = self.coordinator_seat.claim(id, me);
@@ -187,6 +203,11 @@ impl Running {
             let check = Transaction { writes, reads, ..Transaction::default() };
             self.seat_check = Some((self.out.transact(|_| check), self.host.lineage().clone()));
         }
+    }
+
+    fn has_most_voters_at_its_site(&self, now: Time) -> bool {
+        let count = self.lead.as_ref().and_then(|lead| lead.count(now, &self.directory, &self.post));
+        count.is_some_and(|(count, _)| count.is_accepted_within(&self.config.site))
     }
 
     pub(super) fn handle_outcome(&mut self, now: Time, id: TransactionId, outcome: Option<Outcome>) {

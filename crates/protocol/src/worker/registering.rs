@@ -1,12 +1,9 @@
 //! A worker's start. It says nothing to its peers until the store has given it an incarnation.
-//!
-//! It reads its entry on the roster, and writes it again. One that is new there writes it once more, with the
-//! [`Joining`](crate::Joining) that the first write found: until that write, the roster and the lineage could still have changed.
 
 use super::{Outputs, Replica, beat::IDLE_BEAT};
 use crate::{
-    Config, Enrolment, Outcome, Output, Refusal, Registration, Request, RequestId, Time, Transaction, TransactionId,
-    host::Host, keys, post::Visit,
+    Config, Outcome, Output, Refusal, Request, RequestId, Time, Transaction, TransactionId, host::Host, keys,
+    post::Visit,
 };
 
 const VISITS_PER_WARNING: usize = 75;
@@ -31,7 +28,6 @@ enum Step {
     /// If its entry still has this revision. It may have been forgotten meanwhile, and then it joins anew.
     Writing {
         revision: u64,
-        step: Enrolment,
     },
 }
 
@@ -62,27 +58,14 @@ impl Registering {
                 self.out.push(Output::StoreRolledBack);
                 return false;
             }
-            Step::Writing { step: Enrolment::Noting(joining), .. } if outcome.held => {
-                self.host.joining = Some(joining);
-                return true;
+            Step::Writing { .. } if outcome.held => return true,
+            Step::Reading | Step::Writing { .. } => {
+                let entry = outcome.entries.iter().find(|entry| entry.key == keys::worker(self.config.id));
+                Step::Writing { revision: entry.map_or(0, |it| it.revision) }
             }
-            Step::Writing { step, .. } if outcome.held => {
-                Step::Writing { revision: outcome.revision, step: step.after(outcome) }
-            }
-            Step::Reading | Step::Writing { .. } => self.step_after_reading(outcome),
         };
         (self.attempt, self.next_attempt) = (None, now);
         false
-    }
-
-    fn step_after_reading(&self, outcome: &Outcome) -> Step {
-        let key = keys::worker(self.config.id);
-        let entry = outcome.entries.iter().find(|entry| entry.key == key);
-        let former = entry.and_then(|entry| serde_json::from_slice::<Registration>(&entry.value).ok());
-        // Its address may have been that of another machine.
-        let former = former.filter(|it| it.site == self.config.site && it.machine == self.config.machine);
-        let step = former.and_then(|it| it.joining).map_or(Enrolment::Glancing, Enrolment::Noting);
-        Step::Writing { revision: entry.map_or(0, |it| it.revision), step }
     }
 
     /// Whether its disk knows of something that the store does not.
@@ -117,7 +100,7 @@ impl Registering {
     fn transaction(&self) -> Transaction {
         match self.step {
             Step::Reading => Transaction { reads: vec![keys::worker(self.config.id)], ..Transaction::default() },
-            Step::Writing { revision, step } => self.config.enrolment(revision, step),
+            Step::Writing { revision } => self.config.enrolment(revision),
         }
     }
 }

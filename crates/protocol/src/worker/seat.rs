@@ -38,6 +38,8 @@ pub(super) enum Standing {
     InOffice,
     /// It has asked this worker to take its place.
     Abdicating,
+    /// It is in office, but a slow link parts it from most voters, which are at this worker's site.
+    Misplaced,
     /// It is silent, or does not say that it holds the seat, or there is none.
     Absent,
 }

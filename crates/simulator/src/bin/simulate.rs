@@ -56,7 +56,7 @@ struct Arguments {
     /// Gives each seed's fleet an aquifer with hollows, whose levels must be surveyed.
     #[arg(long, conflicts_with_all = ["series", "sick", "switches", "chain", "crowd", "failing", "repair", "restore"])]
     hollows: bool,
-    /// Has each seed's fleet lose its store under load, and restores that.
+    /// Has each seed's fleet lose its store under load, and restores that. Then puts the store back, to its state after any write.
     #[arg(long, conflicts_with_all = ["series", "sick", "switches", "chain", "crowd", "failing", "repair", "restore", "hollows"])]
     lost_store: bool,
     /// Gives each seed a larger fleet, in racks, which loses a rack or a site, or runs short of disk.

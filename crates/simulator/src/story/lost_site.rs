@@ -53,7 +53,12 @@ pub(super) async fn lose_a_site(simulation: &Simulation, client: &Client, mut di
     let job = plot.submit(client, &under_way).await?;
 
     simulation.sleep(dice.seconds(0.001, 0.5)).await;
-    let (is_sick, lost_at) = (dice.chance(0.25), simulation.now());
+    // Of two sites one has most voters. If that is gone an operator forgets it, but if its disks hang they are waited for.
+    let can_be_spared = {
+        let world = simulation.world();
+        world.has_most_voters_without(&Vec::from_iter(world.nodes().filter(|&node| world[node].site == plot.site)))
+    };
+    let (is_sick, lost_at) = (dice.chance(0.25) && can_be_spared, simulation.now());
     let leaves_one = is_unattended && !is_sick && dice.chance(0.5);
     let victims = plot.strike(is_sick, leaves_one, &mut dice);
     let (has_storm, storm_dice, delay) = (!is_sick && dice.chance(0.7), dice.fork(), dice.seconds(0.01, 60.0));

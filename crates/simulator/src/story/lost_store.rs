@@ -11,8 +11,8 @@ use std::{
 };
 
 use freewheel_protocol::{
-    Backup, MemoryStore, Obstacle, Offer, Outcome, Registration, Request, Restore, RestoredStore, Source, Survey,
-    Transaction, take_part,
+    Backup, MemoryStore, Obstacle, Offer, Outcome, Request, Restore, RestoredStore, Source, Survey, Transaction,
+    take_part,
 };
 use futures::future::{Either, join_all, select, try_join, try_join_all};
 
@@ -176,7 +176,9 @@ async fn wait_for_the_moment(
     if is_sick {
         let (site, spared) = (dice.count(0..=sites - 1), dice.count(0..=1));
         let nodes = Vec::from_iter(simulation.world().nodes());
-        let sick = Vec::from_iter(nodes.into_iter().filter(|&node| simulation.world()[node].site == site).skip(spared));
+        let mut sick =
+            Vec::from_iter(nodes.into_iter().filter(|&node| simulation.world()[node].site == site).skip(spared));
+        while !simulation.world().has_most_voters_without(&sick) && sick.pop().is_some() {}
         simulation.auditor().note_fault(format_args!("hanging the disks of {sick:?}"));
         simulation.auditor().count("sites passed over for their disks");
         let never = simulation.now() + Duration::from_secs(1000);
@@ -221,7 +223,7 @@ pub(super) async fn restore(
         let (tokens, interrupted_after) = ([(); 2].map(|()| dice.count(1..=1 << 30) as u64), dice.seconds(0.01, 3.0));
         let run = |token| {
             let (wait, closing, opening, progress) =
-                (Duration::from_secs(60), Vec::new(), &|_: &_| Vec::new(), &|_, _| {});
+                (Duration::from_secs(60), Vec::new(), &Survey::voters_anew, &|_, _| {});
             let cluster = (simulation.world().store.version() > 0).then(Default::default);
             Restore {
                 store: &store,
@@ -273,11 +275,9 @@ fn has_been_restored(simulation: &Simulation) -> bool {
 /// A worker starts, and may be killed and started again at any point of its part.
 async fn offer(store: &Link<'_>, node: Node, mut dice: Dice) {
     let (offer, replica) = {
-        let slot = &store.simulation.world()[node];
-        let (site, machine) = (Fleet::site_name(slot.site), format!("machine-{}", slot.machine));
-        let (api, folder, joining) = Default::default();
+        let world = store.simulation.world();
+        let (slot, worker) = (&world[node], world.registration(node));
         let (heard, replica) = (slot.disk.lineage.mark(), slot.disk.replica.contents.clone());
-        let worker = Registration { id: node.id(), site, machine, api, folder, inode: None, joining };
         (
             Offer {
                 worker,

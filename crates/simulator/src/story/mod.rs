@@ -10,6 +10,7 @@ mod guests;
 mod hollows;
 mod lost_site;
 mod lost_store;
+mod put_back;
 mod repair;
 #[cfg(test)]
 mod scenes;
@@ -138,9 +139,11 @@ pub fn simulate_restore(seed: u64) -> Result<Statistics, Breach> {
     simulate_story(seed, backup::go_on_from_a_backup)
 }
 
-/// The seed's fleet loses its store under load, and has it restored.
+/// The seed's fleet loses its store under load, and has it restored. In a second story it has its store put back.
 pub fn simulate_lost_store(seed: u64) -> Result<Statistics, Breach> {
-    simulate_story(seed, lost_store::lose_the_store)
+    let mut statistics = simulate_story(seed, put_back::put_the_store_back)?;
+    statistics.include(simulate_story(seed, lost_store::lose_the_store)?);
+    Ok(statistics)
 }
 
 /// A larger fleet, in racks, keeps its results through the loss of a rack or a site, or through a want of room.

@@ -89,6 +89,10 @@ pub(super) async fn lose_every_copy(simulation: &Simulation, client: &Client, mu
         // Somebody must be left to notice, and to keep two copies.
         let site = world[holders[0]].site;
         (0..2).for_each(|_| world.add_machine(site, 1, 1.0));
+        if !world.has_most_voters_without(&holders) {
+            // The rest answer nothing until an operator has done this.
+            world.forget(holders.clone());
+        }
         holders
     };
 

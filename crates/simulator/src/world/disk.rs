@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use freewheel_model::Hash;
-use freewheel_protocol::{BlobName, Input, Lineage, RowList, Shipment};
+use freewheel_protocol::{BlobName, Input, Lineage, RowList, Shipment, VoterId};
 
 use super::{Cue, Happening, Node, Sighting, World, replica::Replica};
 use crate::Dice;
@@ -23,6 +23,8 @@ pub(crate) struct Disk {
     pub lineage: Lineage,
     /// How many confirmations that had when it was first written.
     since: u64,
+    /// It is given one when its worker first starts on it.
+    pub voter_id: Option<VoterId>,
     pub replica: Replica,
     pub is_full: bool,
     /// Every read and write gives an error, and nothing on it is harmed.
@@ -44,7 +46,7 @@ pub(crate) struct Disk {
 
 /// What a disk held at some time. The default is an empty one.
 #[derive(Clone, Default)]
-pub(crate) struct Image(BTreeMap<BlobName, Bytes>, Lineage, u64, Replica);
+pub(crate) struct Image(BTreeMap<BlobName, Bytes>, Lineage, u64, Option<VoterId>, Replica);
 
 impl Disk {
     /// Each change that was not synced is as likely lost as not.
@@ -87,14 +89,20 @@ impl Disk {
     }
 
     pub fn image(&self) -> Image {
-        Image(self.synced.clone(), self.lineage.clone(), self.since, self.replica.clone())
+        Image(self.synced.clone(), self.lineage.clone(), self.since, self.voter_id, self.replica.clone())
     }
 
-    pub fn restore(&mut self, now: Duration, Image(blobs, lineage, since, replica): Image) {
-        (self.lineage, self.since, self.replica) = (lineage, since, replica);
+    pub fn restore(&mut self, now: Duration, Image(blobs, lineage, since, voter_id, replica): Image) {
+        (self.lineage, self.since, self.voter_id, self.replica) = (lineage, since, voter_id, replica);
         let taken = std::mem::replace(&mut self.synced, blobs);
         self.destroyed.extend(taken.into_iter().map(|(name, bytes)| (name, (now, bytes))));
         self.rotten.clear();
+    }
+
+    #[cfg(test)]
+    pub fn lose_blobs(&mut self, now: Duration) {
+        let Image(_, lineage, since, voter_id, replica) = self.image();
+        self.restore(now, Image(Default::default(), lineage, since, voter_id, replica));
     }
 
     fn read(&mut self, now: Duration, name: BlobName) -> Option<Bytes> {

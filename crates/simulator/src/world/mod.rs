@@ -172,6 +172,9 @@ impl World {
         for (site, machines) in world.fleet.sites.clone().into_iter().enumerate() {
             machines.into_iter().for_each(|(workers, slowdown)| world.add_machine(site, workers, slowdown));
         }
+        let workers = Vec::from_iter(world.nodes().map(|node| world.registration(node)));
+        let writes = freewheel_protocol::Voters::founding(&workers);
+        world.store.contents.transact(Transaction { writes, ..Transaction::default() });
         world
     }
 
@@ -231,7 +234,7 @@ impl World {
     pub fn step(&mut self) {
         let (now, event) = self.agenda.next().expect("a story is always waiting for something");
         self.now = now;
-        self.forget_the_retired_if_they_are_awaited();
+        self.forget_lost_voters_if_they_are_most();
         match event {
             Event::At(node, life, happening) => {
                 trace::stamp(now, Some(node));

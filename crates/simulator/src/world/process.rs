@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use freewheel_protocol::{
-    Config, Input, JobRecord, Output, Refusal, Reply, Request, RequestId, Vitals, Worker, express_threads,
+    Config, Input, JobRecord, Lineage, Output, Refusal, Registration, Reply, Request, RequestId, StoreDistance, Vitals,
+    Worker, express_threads,
 };
 use futures::channel::oneshot;
 
@@ -26,6 +27,8 @@ pub(super) struct Process {
     callers: BTreeMap<RequestId, oneshot::Sender<Result<Reply, Refusal>>>,
     /// The version of the catalog that was its first news.
     pub first_news: Option<u64>,
+    /// The longest that it has been asked to remember, synced or not.
+    lineage: std::sync::Arc<Lineage>,
     draining_since: Option<Duration>,
     /// When the last of its tasks ends, and how many ordinary and express ones are outstanding.
     task_ends: Option<Duration>,
@@ -66,6 +69,7 @@ impl World {
         }
         let (now, life, rate) = (self.now, self.next_serial(), self.dice.between(0.999, 1.001));
         let threads = self.fleet.threads[usize::from(node.0) % self.fleet.threads.len()];
+        let voter_id = *self[node].disk.voter_id.get_or_insert(freewheel_protocol::VoterId(life));
         let config = Config {
             id: self.id_of(node),
             site: Fleet::site_name(self[node].site),
@@ -91,6 +95,8 @@ impl World {
             folder: self[node].folder,
             inode: None,
             remembers_since: self[node].disk.remembers_since(),
+            voter_ids: vec![voter_id],
+            store_distance: self.store_distance(node),
             nonce: life << 32,
             // Some clocks were never set, and some are an hour fast.
             started_at: match life % 7 {
@@ -114,6 +120,7 @@ impl World {
             backlog,
             callers,
             first_news: None,
+            lineage: self[node].disk.lineage.clone().into(),
             draining_since,
             task_ends,
             tasks: [0; 2],
@@ -125,6 +132,24 @@ impl World {
         });
         let delay = self.dice.seconds(0.001, 0.05);
         self.wake(node, delay);
+    }
+
+    /// The store counts as the first site's, which so has most of the voters if there are two.
+    fn store_distance(&self, node: Node) -> StoreDistance {
+        if self[node].site == 0 { StoreDistance::AtItsSite } else { StoreDistance::Unknown }
+    }
+
+    /// As it would put itself on the roster.
+    pub fn registration(&self, node: Node) -> Registration {
+        let (slot, store_distance, (api, inode)) = (&self[node], self.store_distance(node), Default::default());
+        let (site, machine) = (Fleet::site_name(slot.site), format!("machine-{}", slot.machine));
+        let voter_ids = Vec::from_iter(slot.disk.voter_id);
+        Registration { id: node.id(), site, machine, api, folder: slot.folder, inode, voter_ids, store_distance }
+    }
+
+    /// What it knows of the store's history, if it is running.
+    pub fn lineage_of(&self, node: Node) -> Option<std::sync::Arc<Lineage>> {
+        Some(self[node].process.as_ref()?.lineage.clone())
     }
 
     pub fn rack_of(&self, node: Node) -> Option<usize> {
@@ -349,11 +374,14 @@ impl World {
                 self.give(super::Cue::Chores);
             }
             Output::Delete(name) => self.delete(node, name),
-            Output::Remember(lineage) if lineage.has_forked_from(&slot.disk.lineage) => {
+            Output::Remember(lineage) if lineage.has_forked_from(&process.lineage) => {
                 self.carry_out(node, life, Output::StoreRolledBack);
             }
             Output::Remember(lineage) if slot.disk.lineage.includes(&lineage) => {}
             Output::Remember(lineage) => {
+                if lineage.includes(&process.lineage) {
+                    process.lineage = lineage.clone();
+                }
                 slot.process.iter_mut().for_each(|it| _ = it.first_news.get_or_insert(lineage.confirmations()));
                 let took = self.fleet.sync + slot.disk.stalled_until.saturating_sub(now);
                 if slot.disk.stalled_until > now {

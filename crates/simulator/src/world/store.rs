@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use freewheel_protocol::{Backup, BlobName, Catalog, Input, Lineage, MemoryStore, Transaction, TransactionId, keys};
+use freewheel_protocol::{
+    Backup, BlobName, Catalog, Input, Lineage, MemoryStore, Registration, Transaction, TransactionId, Voter, Voters,
+    keys,
+};
 
 use super::{Cue, Event, Happening, Life, Node, Sighting, World};
 
@@ -17,8 +20,10 @@ pub(crate) struct Store {
     pub doubt: f64,
     /// How often each has tried to take a seat.
     pub claims: BTreeMap<Node, u32>,
-    /// Who last wrote to the catalog, and when that process was last running.
-    reign: (Option<(Node, Life)>, Duration),
+    /// While this is kept, it gains the contents after every write, and no operator forgets a voter.
+    pub states: Option<Vec<MemoryStore>>,
+    next_look_at_voters: Duration,
+    voters_lost_since: Option<Duration>,
 }
 
 impl Store {
@@ -28,6 +33,10 @@ impl Store {
 
     pub fn lineage(&self) -> Arc<Lineage> {
         Catalog::decode(&self.contents.read(keys::LINEAGE)).expect("it can be read").lineage
+    }
+
+    pub fn voters(&self) -> Arc<Voters> {
+        Catalog::decode(&self.contents.read(keys::VOTERS)).expect("it can be read").voters
     }
 
     pub fn backup(&self) -> Backup {
@@ -67,30 +76,62 @@ impl World {
     pub(super) fn commit(&mut self, transaction: Transaction, sender: Option<(Node, Life, TransactionId)>) {
         let cues = [(keys::LINEAGE, Cue::Committed), ("seat/", Cue::Elected)];
         let cue = cues.into_iter().find(|(prefix, _)| writes_under(&transaction, prefix));
-        let is_coordinating = writes_under(&transaction, keys::LINEAGE);
         let (writes, outcome) = (transaction.writes.clone(), self.store.contents.transact(transaction));
+        if let Some(states) = self.store.states.as_mut().filter(|_| outcome.held && !writes.is_empty()) {
+            states.push(self.store.contents.clone());
+        }
         if let Some((_, cue)) = cue.filter(|_| outcome.held && self.store.set_aside.is_none()) {
             self.sightings.push(Sighting::Committed(writes));
             self.give(cue);
         }
         if let Some((node, life, id)) = sender {
-            if is_coordinating && outcome.held {
-                self.store.reign.0 = Some((node, life));
-            }
             let (delay, is_heard) = (self.half_a_transaction(), !self.store.out_of_reach.contains(&node));
             let outcome = Input::Transacted(id, is_heard.then_some(outcome));
             self.schedule(delay, node, Some(life), Happening::Input(outcome));
         }
     }
 
-    /// After a stop of the whole cluster, nothing is written while each site lacks half of its machines.
-    pub(super) fn forget_the_retired_if_they_are_awaited(&mut self) {
-        let (claimant, seen_at) = self.store.reign;
-        if claimant.is_some_and(|(node, life)| self.life(node) == Some(life)) {
-            self.store.reign.1 = self.now;
-        } else if self.now > seen_at + OPERATORS_PATIENCE {
-            self.store.reign.1 = self.now;
-            self.forget(Vec::from_iter(self.all_nodes().filter(|&node| self[node].retired)));
+    /// Those whose disks the store names as voters.
+    #[cfg(test)]
+    pub fn voters(&self) -> Vec<Node> {
+        let voters = self.store.voters();
+        self.nodes().filter(|&node| voters.include(self[node].disk.voter_id.as_slice())).collect()
+    }
+
+    pub fn has_most_voters_without(&self, absent: &[Node]) -> bool {
+        let others = || self.nodes().filter(|node| !absent.contains(node));
+        self.store.voters().have_a_majority(|voter| others().any(|node| self[node].disk.voter_id == Some(voter.id)))
+    }
+
+    /// Nothing is answered once the disks of most voters are gone for good. The operator then does as the manual says.
+    pub(super) fn forget_lost_voters_if_they_are_most(&mut self) {
+        if self.now < self.store.next_look_at_voters || self.store.states.is_some() {
+            return;
+        }
+        self.store.next_look_at_voters = self.now + Duration::from_millis(500);
+        let voters = self.store.voters();
+        let is_left = |voter: &Voter| self.nodes().any(|node| self[node].disk.voter_id == Some(voter.id));
+        if self.has_most_voters_without(&[]) {
+            self.store.voters_lost_since = None;
+            return;
+        }
+        let lost = Vec::from_iter(voters.all().filter(|voter| !is_left(voter)).map(|voter| voter.worker));
+        if self.now >= *self.store.voters_lost_since.get_or_insert(self.now) + OPERATORS_PATIENCE {
+            self.store.voters_lost_since = None;
+            tracing::info!("the operator forgets the voters {lost:?}");
+            lost.into_iter().for_each(|worker| self.forget_the_disk_of(Node::of(worker)));
+        }
+    }
+
+    fn forget_the_disk_of(&mut self, node: Node) {
+        if self[node].retired {
+            return self.forget(vec![node]);
+        }
+        for entry in self.store.contents.read(&keys::worker(node.id())) {
+            let mut worker: Registration = serde_json::from_slice(&entry.value).expect("it can be read");
+            worker.folder.are_former_ones_forgotten = true;
+            let writes = vec![(entry.key, Some(serde_json::to_vec(&worker).expect("it has a JSON form").into()))];
+            self.store.contents.transact(Transaction { writes, ..Transaction::default() });
         }
     }
 

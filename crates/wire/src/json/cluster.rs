@@ -24,6 +24,19 @@ pub struct Cluster {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub guests: Vec<Worker>,
     pub links: Vec<Link>,
+    /// The disks of which most must be there for any request about models and jobs to be answered.
+    #[serde(default)]
+    pub voters: Vec<Voter>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Voter {
+    /// That of the worker that last had the disk.
+    pub id: String,
+    pub site: String,
+    pub machine: String,
+    /// Whether a worker in reach has the disk now.
+    pub present: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -161,6 +174,12 @@ impl Cluster {
         Self {
             coordinator: view.coordinator.to_string(),
             coordinator_machine: coordinator.map(|worker| worker.machine.clone()),
+            voters: Vec::from_iter(view.voters.iter().map(|(voter, present)| Voter {
+                id: voter.worker.to_string(),
+                site: voter.site.clone(),
+                machine: voter.machine.clone(),
+                present: *present,
+            })),
             asked_site,
             estimate: view.activities.first().copied().map(Estimate::from),
             estimates: view.activities.into_iter().map(Estimate::from).collect(),

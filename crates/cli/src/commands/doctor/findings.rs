@@ -33,12 +33,24 @@ pub fn workers(cluster: &freewheel_api::Result<Cluster>, examined: &[Examined], 
     problems.extend((versions.len() > 1).then(|| "the workers' versions differ; run one everywhere".into()));
     problems.extend(cluster.iter().flat_map(ailing_workers));
     problems.extend(crawling_workers(examined));
+    problems.extend(cluster.iter().filter_map(missing_voters));
     problems.extend(cluster.as_ref().err().map(|error| format!("no coordinator answers ({error}); see to etcd first")));
     let summary = match examined.len() {
         0 => "none answers".into(),
         count => format!("{count} answered, with version {}", versions.join(" and ")),
     };
     Finding::new("workers", summary, problems)
+}
+
+fn missing_voters(cluster: &Cluster) -> Option<String> {
+    let missing = Vec::from_iter(cluster.voters.iter().filter(|it| !it.present).map(|it| it.machine.as_str()));
+    (2 * missing.len() > cluster.voters.len()).then(|| {
+        format!(
+            "most voters are missing, so nothing is answered; start {} with their disks, or `freewheel forget` those that \
+             are gone for good",
+            crate::display::some_of(&missing)
+        )
+    })
 }
 
 /// `None` if there are none. That one has gone is no problem.

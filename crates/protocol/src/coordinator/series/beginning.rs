@@ -26,7 +26,7 @@ impl Coordinator {
                 && (it.spec.length < spec.length || it.spec.length == spec.length && !spec.is_batch())
         };
         let same = former.as_deref().filter(|it| it.spec.is_same_work(&spec) || is_extended(it));
-        let Search::Found(is_outdated) = self.has_outlived_its_origin(request, asker, same) else { return Ok(None) };
+        let Search::Found(is_outdated) = self.has_outlived_its_origin(request, asker, same)? else { return Ok(None) };
         let same = same.filter(|_| !is_outdated);
 
         let mut members = same.map_or_else(Vec::new, |same| worth_keeping(same, request));

@@ -19,19 +19,19 @@ impl Coordinator {
         request: &SeriesRequest,
         asker: Option<&str>,
         same: Option<&SeriesRecord>,
-    ) -> Search<bool> {
+    ) -> Result<Search<bool>, Refusal> {
         let has_run_its_course = |it: &&SeriesRecord| {
             it.state == SeriesState::Finished && !(it.is_awaited && request.is_awaited)
                 || it.is_over() && it.state != SeriesState::Finished
                 || it.is_over() && it.members.iter().flatten().any(|it| it.outcome == Some(JobState::NotCertified))
         };
         let Some(steps) = same.filter(|it| request.from_last && it.spec.is_chain).filter(has_run_its_course) else {
-            return Search::Found(false);
+            return Ok(Search::Found(false));
         };
-        match self.last_certified(&steps.spec, asker) {
+        Ok(match self.last_certified(&steps.spec, asker)? {
             Search::Found(last) => Search::Found(last > steps.spec.start.map(|start| start.job)),
             Search::Pending => Search::Pending,
-        }
+        })
     }
 
     /// The start of an attempt whose `first` member is as given. A later attempt has that of the first, if it can.
@@ -59,13 +59,13 @@ impl Coordinator {
                 Some(_) => {}
             }
         }
-        let job = match request.from_last.then(|| self.last_certified(spec, asker)) {
+        let job = match request.from_last.then(|| self.last_certified(spec, asker)).transpose()? {
             Some(Search::Pending) => return Ok(Search::Pending),
             Some(Search::Found(last)) => last.or(request.from_job.filter(|&job| self.has_job(job))),
             None => request.from_job,
         };
         match job {
-            Some(job) if !self.ledger.has_at_hand(job) => return Ok(Search::Pending),
+            Some(job) if !self.ledger.has_at_hand(job)? => return Ok(Search::Pending),
             Some(job) => {
                 let record = self.job(job).ok_or_else(|| no_such_job(job))?;
                 if request.from_last && spec.is_chain && self.ledger.wanted.known_kind(record).is_none() {
@@ -88,14 +88,11 @@ impl Coordinator {
         self.ledger.wanted.jobs.contains_key(&job) || self.ledger.wanted.archive.contains(job)
     }
 
-    fn last_certified(&mut self, spec: &SeriesSpec, asker: Option<&str>) -> Search<Option<JobId>> {
+    fn last_certified(&mut self, spec: &SeriesSpec, asker: Option<&str>) -> Result<Search<Option<JobId>>, Refusal> {
         let among = if spec.is_chain { Among::Pasts } else { Among::Lasting };
         match self.ledger.wanted.last_certified(spec.model, asker, among, &self.ledger.recalled) {
-            Ok(last) => Search::Found(last),
-            Err(archived) => {
-                self.ledger.has_at_hand(archived);
-                Search::Pending
-            }
+            Ok(last) => Ok(Search::Found(last)),
+            Err(archived) => self.ledger.has_at_hand(archived).map(|_| Search::Pending),
         }
     }
 }

@@ -190,7 +190,8 @@ fn the_last_replicas_stay_while_the_store_is_out_of_reach() {
 fn the_replicas_are_in_two_racks() {
     play_in_racks(0..4, &[6], 2, async |simulation, client, _| {
         let rack_of = |node| simulation.world().rack_of(node);
-        let annex = Vec::from_iter((0..6).map(Node).filter(|&node| rack_of(node) != rack_of(lead(simulation))));
+        let racks = [0, 1].map(|rack| Vec::from_iter((0..6).map(Node).filter(|&node| rack_of(node) == Some(rack))));
+        let annex = racks.into_iter().find(|it| simulation.world().has_most_voters_without(it)).expect("one has fewer");
         annex.iter().for_each(|&node| simulation.world().crash(node, Death::Killed));
         certify(simulation, client, "in the hall", 3).await?;
         annex.iter().for_each(|&node| simulation.world().start(node));

@@ -50,7 +50,7 @@ fn catalog(simulation: &Simulation) -> Catalog {
 
 /// The store takes no time here. A real one adds two crossings to the commit.
 #[test]
-fn a_far_client_hears_of_an_end_six_crossings_after_the_last_call() {
+fn a_far_client_hears_of_an_end_five_crossings_after_the_last_call() {
     play(async |simulation, client, far| {
         let basin = problem(simulation, "basin:side=24,seed=1", 6);
         let job = client.submit(client.load(&basin).await?, &Rc::new(order("first", &basin))).await?;
@@ -64,7 +64,7 @@ fn a_far_client_hears_of_an_end_six_crossings_after_the_last_call() {
         let witness = Request::Witness(catalog(simulation).lineage.confirmations());
         let reply = simulation.world().call(far, witness, 10 * CROSSING);
         assert!(matches!(reply.await, Ok(Ok(Reply::Done))));
-        assert_eq!(crossings_since(simulation, committed_at), 2.0);
+        assert_eq!(crossings_since(simulation, committed_at), 1.0);
         Ok(())
     });
 }

@@ -43,21 +43,26 @@ fn catalog(simulation: &Simulation) -> Catalog {
 }
 
 #[test]
-fn an_end_is_witnessed_only_once_it_is_on_every_disk() {
+fn an_end_is_witnessed_only_once_most_voters_have_it_in_their_lineages_and_their_replicas() {
     play(0..8, &[2, 2, 2], async |simulation, client, dice| {
         let job = submit(client, &order("witnessed", &problem(simulation, "cube:side=8,seed=1", 6))).await?;
         see_certified(client, job).await?;
-        let (lineage, slow) = (catalog(simulation).lineage, Node(dice.count(0..=5) as u16));
-        simulation.world()[slow].disk.stalled_until = simulation.now() + Duration::from_millis(300);
+        let (lineage, mut voters) = (catalog(simulation).lineage, simulation.world().voters());
+        assert_eq!(voters.len(), 5);
+        voters.rotate_left(dice.count(0..=4));
+        for &slow in &voters[..3] {
+            simulation.world()[slow].disk.stalled_until = simulation.now() + Duration::from_millis(300);
+        }
 
         assert!(client.ask(Request::Witness(lineage.confirmations())).await?.is_ok());
         let world = simulation.world();
-        assert!(world.nodes().all(|node| world[node].disk.lineage.includes(&lineage)));
+        let disks = voters.iter().map(|&node| &world[node].disk);
+        let version = lineage.confirmations();
+        assert!(disks.filter(|it| it.lineage.includes(&lineage) && it.replica.mark.version >= version).count() >= 3);
         Ok(())
     });
 }
 
-/// Of a pair, the well one is enough where there are other sites. So the sick one may not start alone.
 #[test]
 fn a_worker_whose_disk_hung_waits_for_the_others_before_it_trusts_the_store() {
     for sites in [&[3][..], &[2, 2], &[4, 3, 2]] {
@@ -87,27 +92,28 @@ fn a_worker_whose_disk_hung_waits_for_the_others_before_it_trusts_the_store() {
     }
 }
 
-/// Most of a site's machines may start the cluster by themselves.
 #[test]
-fn nothing_is_witnessed_while_most_of_a_sites_disks_hang() {
+fn nothing_is_witnessed_while_most_voters_disks_hang() {
     play(0..2, &[5], async |simulation, client, _| {
         let cube = problem(simulation, "cube:side=4,seed=1", 3);
         let job = see_certified(client, submit(client, &order("deleted", &cube)).await?).await?;
         // A simulated disk shows no wait if a write from before its hang ends meanwhile.
         simulation.sleep(Duration::from_secs(1)).await;
         let never = simulation.now() + Duration::from_secs(1000);
-        let hang = |node| simulation.world()[Node(node)].disk.stalled_until = never;
+        let hang = |node: Node| simulation.world()[node].disk.stalled_until = never;
+        let voters = simulation.world().voters();
+        let nodes = Vec::from_iter(simulation.world().nodes());
         let witness = || Request::Witness(catalog(simulation).lineage.confirmations());
-        (0..2).for_each(hang);
+        nodes.into_iter().filter(|node| !voters[..2].contains(node)).for_each(hang);
         client.delete_job(job.id).await?;
         assert!(client.ask(witness()).await?.is_ok());
-        assert!(simulation.now() < Duration::from_secs(20), "two disks of five were waited for");
+        assert!(simulation.now() < Duration::from_secs(20), "a minority of the voters was waited for");
 
-        hang(2);
+        hang(voters[0]);
         client.delete_model(job.model).await?;
         let until = simulation.now() + Duration::from_secs(10);
         while simulation.now() < until {
-            assert!(client.ask_once(witness()).await?.is_err(), "two disks of five were enough");
+            assert!(client.ask_once(witness()).await?.is_err(), "one voter of three was enough");
         }
         Ok(())
     });

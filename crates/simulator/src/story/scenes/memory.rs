@@ -33,6 +33,8 @@ async fn leave_one_machine(simulation: &Simulation) {
     simulation.world().add_machine(0, 2, 1.0);
     simulation.sleep(Duration::from_secs(3)).await;
     (0..2).for_each(|node| simulation.world().crash(Node(node), Death::Killed));
+    // They were most of the voters.
+    simulation.world().forget(vec![Node(0), Node(1)]);
     simulation.sleep(Duration::from_secs(5)).await;
 }
 

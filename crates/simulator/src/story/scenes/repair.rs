@@ -243,8 +243,11 @@ fn a_worker_hands_over_its_blocks_of_another_site_which_can_then_have_them_back(
         };
         assert!(simulation.world()[Node(0)].retired && copies(1..3) == 2);
 
+        let now = simulation.now();
         for node in (3..6).map(Node) {
-            crate::story::repair::destroy(simulation, node, false);
+            // Most of the voters are there by now, and keep their votes.
+            simulation.world().crash(node, Death::PowerLoss);
+            simulation.world()[node].disk.lose_blobs(now);
             simulation.world().start(node);
         }
         simulation.sleep(BOUND).await;
@@ -284,11 +287,15 @@ fn nothing_is_called_lost_while_a_worker_on_the_roster_has_yet_to_start() {
         let name = simulation.auditor().names(job.result.expect("it is certified").id)[0];
         // A third copy that was being written might outlast the crash.
         simulation.sleep(BOUND).await;
-        let (late, early): (Vec<_>, Vec<_>) =
-            (0..7).map(Node).partition(|&node| simulation.world()[node].disk.synced.contains_key(&name));
+        // Its copies are moved to two disks that do not vote, or nothing would be answered without them.
+        let voters = simulation.world().voters();
+        let late = Vec::from_iter((0..7).map(Node).filter(|node| !voters.contains(node)).take(2));
+        let early = Vec::from_iter((0..7).map(Node).filter(|node| !late.contains(node)));
         // The former lead is known to the next in any case.
         let lead = simulation.world().seated("lead/")[0];
         (0..7).for_each(|node| simulation.world().crash(Node(node), Death::Killed));
+        let copies = Vec::from_iter((0..7).filter_map(|node| simulation.world()[Node(node)].disk.synced.remove(&name)));
+        late.iter().for_each(|&node| drop(simulation.world()[node].disk.synced.insert(name, copies[0].clone())));
         early.iter().for_each(|&node| simulation.world().start(node));
         simulation.sleep(BOUND).await;
         if late.contains(&lead) {
@@ -354,18 +361,20 @@ fn what_could_not_be_collected_in_one_review_of_the_archive_is_in_another() {
         client.delete_job(jobs[0].id).await?;
         simulation.sleep(BOUND).await;
         (0..4).for_each(|node| simulation.world().crash(Node(node), Death::Killed));
+        let voters = simulation.world().voters();
+        let bystander = (0..4).map(Node).find(|node| !voters.contains(node)).expect("three vote");
+        let early = [bystander, voters[0]];
         // The two that start lack nothing, or the archive would be reviewed again for that.
         let all = Vec::from_iter((0..4).flat_map(|node| simulation.world()[Node(node)].disk.synced.clone()));
-        (0..2).for_each(|node| simulation.world()[Node(node)].disk.synced.extend(all.clone()));
+        early.iter().for_each(|&node| simulation.world()[node].disk.synced.extend(all.clone()));
         // A deletion is not synced, so a crash can undo it.
-        simulation.world()[Node(0)].disk.synced.insert(dead, bytes.expect("it had a copy"));
-        (0..2).for_each(|node| simulation.world().start(Node(node)));
+        simulation.world()[bystander].disk.synced.insert(dead, bytes.expect("it had a copy"));
+        early.iter().for_each(|&node| simulation.world().start(node));
         simulation.sleep(2 * BOUND).await;
-        let is_kept = || simulation.world()[Node(0)].disk.synced.contains_key(&dead);
+        let is_kept = || simulation.world()[bystander].disk.synced.contains_key(&dead);
         assert!(is_kept(), "it was deleted on the word of a store that nobody has vouched for");
 
-        let forget = Transaction { writes: vec![(keys::worker(Node(3).id()), None)], ..Transaction::default() };
-        simulation.world().store.contents.transact(forget);
+        simulation.world().forget(voters[1..].to_vec());
         simulation.sleep(2 * BOUND).await;
         assert!(!is_kept());
         Ok(())

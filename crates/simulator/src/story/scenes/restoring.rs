@@ -14,12 +14,15 @@ use crate::{
 const TIME_TO_NOTICE: Duration = Duration::from_secs(20);
 
 #[test]
-fn what_any_few_machines_have_confirmed_outlasts_a_restore_to_which_the_others_come_first() {
+fn what_any_majority_has_confirmed_outlasts_a_restore_to_which_the_others_come_first() {
     for sites in [&[5][..], &[3, 3]] {
         play(0..12, sites, async |simulation, client, dice| {
             client.load(&problem(simulation, "cube:side=4,seed=1", 2)).await?;
             let nodes = Vec::from_iter(simulation.world().nodes());
-            let survivors = [dice.pick(&nodes), dice.pick(&nodes)];
+            let mut survivors = simulation.world().voters();
+            for _ in 0..survivors.len() / 2 {
+                survivors.remove(dice.count(0..=survivors.len() - 1));
+            }
             let down = Vec::from_iter(nodes.into_iter().filter(|node| !survivors.contains(node)));
             stop(simulation, &down).await;
             confirm_and_restore(simulation, client, &down, dice).await
@@ -36,14 +39,35 @@ fn so_does_what_was_confirmed_by_machines_that_the_others_never_heard_of() {
         simulation.world().store.contents.transact(Transaction::forgetting(new.iter().map(|node| node.id())));
         outage(simulation, TIME_TO_NOTICE).await;
         client.load(&problem(simulation, "cube:side=4,seed=1", 2)).await?;
-        stop(simulation, old).await;
-        simulation.world().store.contents.transact(Transaction::forgetting(old.iter().map(|node| node.id())));
-        for &node in new {
+        stop(simulation, &old[..1]).await;
+        // The votes pass to the new machines, one at a time.
+        for (&node, &next) in new.iter().zip(&old[1..]) {
             let now = simulation.now();
             simulation.world()[node].disk.restore(now, Default::default());
             simulation.world().start(node);
+            outage(simulation, TIME_TO_NOTICE).await;
+            stop(simulation, &[next]).await;
         }
         confirm_and_restore(simulation, client, old, dice).await
+    });
+}
+
+#[test]
+fn a_restore_is_whole_with_any_majority_of_the_voters() {
+    play(0..8, &[3, 3, 3], async |simulation, client, dice| {
+        client.load(&problem(simulation, "cube:side=4,seed=1", 2)).await?;
+        let nodes = Vec::from_iter(simulation.world().nodes());
+        let mut voters = simulation.world().voters();
+        outage(simulation, TIME_TO_NOTICE).await;
+        let told = simulation.world().store.version();
+        stop(simulation, &nodes).await;
+        simulation.world().store.contents = MemoryStore::default();
+        (5..9).rev().for_each(|last| _ = voters.remove(dice.count(0..=last)));
+        let survey = restore(simulation, None, &voters[1..], &voters, dice.fork()).await?;
+        assert!(survey.is_whole() && survey.offers.len() == 5 && survey.best.lineage.confirmations() == told);
+        simulation.auditor().judge_restore(told, &simulation.world())?;
+        nodes.iter().for_each(|&node| simulation.world().start(node));
+        client.await_cluster().await.map(drop)
     });
 }
 

@@ -122,6 +122,32 @@ fn hopeless_jobs_end_behind_a_link_that_stays_slow() {
     });
 }
 
+/// The first site has most voters. Which site coordinates at first is a race.
+#[test]
+fn only_a_slow_link_moves_the_coordinator_to_most_voters_and_there_it_stays() {
+    let statistics = super::play(0..12, &[3, 3], async |simulation, _, dice| {
+        let seat = || simulation.world().store.contents.read("seat/coordinator")[0].revision;
+        let site = || {
+            let world = simulation.world();
+            world[world.seated("coordinator")[0]].site
+        };
+        let (first_term, first_site) = (seat(), site());
+        simulation.sleep(Duration::from_secs(30)).await;
+        assert_eq!(seat(), first_term);
+
+        simulation.world().fleet.far_delay = dice.seconds(0.3, 2.0);
+        simulation.sleep(Duration::from_secs(60)).await;
+        let term = seat();
+        for _ in 0..60 {
+            assert_eq!((site(), seat()), (0, term));
+            simulation.sleep(Duration::from_secs(1)).await;
+        }
+        simulation.auditor().count(format!("began at site {first_site}"));
+        Ok(())
+    });
+    assert!(statistics.counts.contains_key("began at site 1"));
+}
+
 #[test]
 fn hopeless_jobs_end_on_a_cluster_that_is_never_idle() {
     play(0..2, (2, 10), async |simulation, client, seed| {
