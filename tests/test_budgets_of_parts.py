@@ -55,7 +55,7 @@ def test_a_pocket_that_faint_rain_can_feed_is_not_called_hopeless(tmp_path, atte
 
 @pytest.mark.parametrize("datum, guess", [(1500.0, 3), (1500.0, -4), (0.0, 3)])
 @pytest.mark.parametrize("rain, blocks", [(0, 1), (0, 4), (0.03, 1)])
-def test_a_pond_behind_a_ridge_closes_its_own_budget(request, tmp_path, rain, datum, guess, blocks):
+def test_a_pond_behind_a_ridge_closes_its_own_budget(tmp_path, rain, datum, guess, blocks):
     """Any rain falls on the ridge's near side, and runs down to the pond."""
     model = weakly_held(plain(convertible=True, **WIDE_AND_THIN))
     ridge = where(model, 200.0, columns=12, otherwise=0) + where(model, 300.0, columns=11, otherwise=0)
@@ -63,8 +63,6 @@ def test_a_pond_behind_a_ridge_closes_its_own_budget(request, tmp_path, rain, da
     model = wells(
         model.assign(top=model.top + ridge, bottom=model.bottom + ridge, recharge=recharge), (5, 18, 2, -0.02)
     )
-    if datum and blocks > 1:
-        request.applymarker(pytest.mark.xfail(strict=False, raises=NotCertified, reason="N776: the pond may stall"))
     found = heads(model, tmp_path, Frame(datum), blocks=blocks, x0=[datum + guess] * (2 * SIDE**2))
     assert found[20, 20, 0] == pytest.approx((rain - 0.02) / 0.01, abs=3e-3)
 

@@ -65,14 +65,12 @@ def test_what_cannot_balance_is_never_certified_and_the_job_says_why(tmp_path, n
 
 @each_seed
 @pytest.mark.parametrize("name", STEADY)
-def test_islands_ponds_and_pockets_have_one_level(request, tmp_path, name, seed):
+def test_islands_ponds_and_pockets_have_one_level(tmp_path, name, seed):
     (model, cell, level), (frame, options) = STEADY[name], draw(name, seed)
     plainest = heads(model, tmp_path)
     if level is None:
         level = plainest[8:14, 9, 0].min()
     assert plainest[cell] == pytest.approx(level, abs=1e-3)
-    if name == "an island that a drizzle fills" and options["blocks"] > 1:
-        request.applymarker(pytest.mark.xfail(strict=False, raises=NotCertified, reason="N776: the island may stall"))
     assert abs(heads(model, tmp_path, frame, **options) - plainest).max() < 2e-3
 
 

@@ -113,3 +113,13 @@ def test_a_well_that_all_but_matches_what_falls_over_a_cliff_is_balanced(tmp_pat
     model = wells(model, (0, len(floor) - 1, 1, -rate * (1 + more)))
     levels = [solved(model, tmp_path / str(guess), guess)[0, -1, 0] for guess in (None, 0.04, 2.0, 40.0)]
     assert levels == pytest.approx([3] * 4, abs=1e-3)
+
+
+def test_a_stale_film_on_the_slopes_of_a_bowl_is_no_spring(tmp_path):
+    """Timing decides whether the method leaves one, as it did in 7 jobs of 10."""
+    y, x = np.mgrid[:30, :34]
+    floor = np.where(x < 2, 0, np.minimum(25, 0.15 * ((y - 15) ** 2 + (x - 19) ** 2)))
+    model = plateau([], 30, 34, 10.0).assign(bottom=(("layer", "y", "x"), floor[None]), initial_head=9.0)
+    model = model.assign(upstream_weighting=True, recharge=1e-3 * (model.x < 20))
+    model = wells(model, (15, 19, 1, -4.0), (15, 29, 1, 4.0))
+    assert [solved(model, tmp_path / str(it))[15, 19, 0] for it in range(6)] == pytest.approx([9] * 6, abs=1e-3)

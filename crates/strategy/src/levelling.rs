@@ -4,7 +4,7 @@
 //! a [`Survey`] of it. If that moves no head, the run shows the same vector again, and only then may it be certified. Otherwise the run
 //! solves the equations with the water where the survey has put it, and its answer is surveyed in turn.
 
-use freewheel_certificate::{Norm, Residual};
+use freewheel_certificate::{Demand, Norm, Quantity, Residual};
 use freewheel_iteration::{Method, NEAR, Round, Scales, Survey};
 use freewheel_model::{Slab, groundwater::Verdict};
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,8 @@ const MOST_CALMINGS: usize = 4;
 /// A run with a smaller relative residual is left to finish, for as long as it gains.
 const NEARLY_SOLVED: f64 = 1e-6;
 const MOST_SURVEYS: u8 = 100;
+/// After so many, a budget that stays open is left to the methods.
+const MOST_FOR_BUDGETS: u8 = 16;
 /// The usual tolerance. With heads that meet it, a survey's [`Scales::reach`] is the least. It grows with their residual, so that water
 /// which a looser tolerance has only left a little off is not taken for loose.
 const USUAL: f64 = 1e-8;
@@ -99,8 +101,9 @@ impl<V: Copy + PartialEq> Strategy<V> {
         }
     }
 
-    pub(crate) fn cause_to_survey(&self, residual: &Residual, would_pass: bool) -> Option<Cause> {
-        match would_pass {
+    pub(crate) fn cause_to_survey(&self, residual: &Residual, demands: &[Demand]) -> Option<Cause> {
+        let missed = || demands.iter().filter(|demand| !residual.meets(**demand));
+        match missed().next().is_none() {
             _ if is_on_its_way(residual) => None,
             true => self.is_unlevelled(residual).then_some(Cause::Passing),
             // More is asked now than when it was surveyed, and the run would only go on showing it.
@@ -108,8 +111,21 @@ impl<V: Copy + PartialEq> Strategy<V> {
             false if self.is_held_amiss(residual) && self.has_trickle_gathered(residual) => Some(Cause::Restless),
             false if self.is_held_amiss(residual) || gap_at_an_anchor(residual).is_some() => Some(Cause::HeldAmiss),
             false if has_floated_off(residual) && self.is_unlevelled(residual) => Some(Cause::Solved),
+            false if missed().all(|it| it.on == Quantity::Imbalance) && self.may_close_a_budget(residual) => {
+                Some(Cause::Solved)
+            }
             false => self.is_restless(residual).then_some(Cause::Restless),
         }
+    }
+
+    /// Whether a survey may do so, where all else passes. The norm cannot see the faint rain that should fill a hollow, nor the faint
+    /// flow through an anchor that was set by rougher heads. So the method would never mend either.
+    fn may_close_a_budget(&self, residual: &Residual) -> bool {
+        let may_be_anchored = residual.levels().free_row.is_some() && has_met_the_floor(residual);
+        let is_worth_another = |it: Levelling<V>| it.round != Round::Keep || may_be_anchored;
+        self.stage.aim.is_solution()
+            && residual.levels().may_be_free()
+            && self.findings.levelling.is_none_or(|it| it.surveys < MOST_FOR_BUDGETS && is_worth_another(it))
     }
 
     fn is_held_amiss(&self, residual: &Residual) -> bool {

@@ -38,7 +38,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
         let meets_all = |demands: Vec<Demand>| demands.into_iter().all(|demand| residual.meets(demand));
         if !residual.is_finite() || has_run_away {
             Role::Mirage
-        } else if let Some(cause) = self.cause_to_survey(residual, meets_all(self.demands(residual))) {
+        } else if let Some(cause) = self.cause_to_survey(residual, &self.demands(residual)) {
             Role::Unlevelled(cause)
         } else if self.demands_on_centre(residual).is_some_and(meets_all) {
             Role::Centre

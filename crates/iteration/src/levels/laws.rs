@@ -162,6 +162,12 @@ impl Law {
         }
     }
 
+    /// The head beyond a face under which nothing comes from there. It is infinite if there is none.
+    pub fn gives_above(self) -> f64 {
+        let head = if let Self::Upstream { spans: [_, [bottom, _]], .. } = self { bottom } else { self.sill() };
+        if head.is_finite() { head } else { f64::INFINITY }
+    }
+
     /// The head at which it begins to act. That may be −∞.
     pub fn level(self) -> f64 {
         match self {

@@ -219,7 +219,9 @@ impl Loose {
             }
         }
         flows.extend(supports.into_iter().flatten());
-        (Excerpt { block: patch.block, bodies, flows }, all)
+        let own = self.marks.values[..patch.own_rows()].iter().enumerate();
+        let unfed = own.filter(|(_, it)| it[FED] == UNMARKED && it[ABOVE] != UNMARKED).map(|it| patch.ids.at(it.0));
+        (Excerpt { block: patch.block, bodies, flows, unfed: unfed.collect() }, all)
     }
 }
 

@@ -73,7 +73,7 @@ pub struct Scales {
 pub enum Round {
     /// They are a solution.
     Keep,
-    /// They are none yet, so no hollow is filled. The run is only to rid the method of what nothing holds.
+    /// They are none yet, so a hollow is filled only if it is fed at any heads. The run is only to rid the method of what nothing holds.
     Calm,
     /// Something was held amiss, so the still cells are let go.
     #[default]

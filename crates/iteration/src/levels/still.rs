@@ -23,15 +23,17 @@ const BRINK: usize = 0;
 const COVER: usize = 1;
 /// [`REACHED`] if water from some source reaches the cell. Where it only fills a pond through an [inlet](bottoms_at), minus that level.
 const REACH: usize = 2;
+/// [`REACHED`] if that is so whatever the present heads are.
+const SURE: usize = 3;
 /// Where the cell's water would come to rest from its initial head, with no sources.
-const REST: usize = 3;
+const REST: usize = 4;
 const REACHED: f64 = f64::NEG_INFINITY;
 
 /// Those of each flood.
 pub(super) const STAGES: [Range<usize>; 3] = [BRINK..REACH, REACH..REST, REST..REST + 1];
 
 pub(super) struct Still {
-    pub marks: Marks<4>,
+    pub marks: Marks<5>,
     /// The own points that have been solved exactly, in order.
     placed: Vec<(u32, Placing)>,
 }
@@ -80,8 +82,6 @@ impl Still {
     /// The cells have the heads that the exact solve gave them.
     pub fn new(patch: &Patch, cells: &Cells, placed: Vec<(u32, Placing)>) -> Self {
         let (mut marks, mut rows, mut x) = (Marks::new(patch), patch.equations(), Vec::new());
-        // Only a solution can tell which hollows are fed.
-        let fills_hollows = cells.survey.round == Round::Keep;
         for point in 0..patch.own_rows() {
             let equation = rows.at(point);
             let ties = Ties::of(equation, cells.rhs[point]);
@@ -95,7 +95,8 @@ impl Still {
                     }
                 }
             }
-            for (mark, value) in [(BRINK, if fills_hollows { brink } else { UNMARKED }), (REACH, reach), (REST, rest)] {
+            let sure = if ties.is_stirred() && cells.survey.round == Round::Calm { REACHED } else { UNMARKED };
+            for (mark, value) in [(BRINK, brink), (REACH, reach), (SURE, sure), (REST, rest)] {
                 marks.lower(mark, point as u32, value);
             }
         }
@@ -111,7 +112,7 @@ impl Still {
         let placing =
             |point: usize| Some(self.placed[self.placed.binary_search_by_key(&(point as u32), |it| it.0).ok()?].1);
         self.marks.spread(mark, |marks, point, value, offers| {
-            let (equation, brink) = (rows.at(point), brink(&marks[point]));
+            let (equation, brink) = (rows.at(point), brink(&marks[point], mark == SURE || is_of_a_solution(cells)));
             let value = if mark == COVER { placing(point).map_or(value, |it| cover(cells, point, it)) } else { value };
             let is_covered = marks[point][COVER] != UNMARKED && placing(point).is_none();
             let head = cells.heads[point].max(brink).max(if is_covered { -marks[point][COVER] } else { brink });
@@ -123,7 +124,8 @@ impl Still {
                     _ if marks[other as usize][mark] <= value => continue,
                     BRINK => value.max(bottoms_at(entry, equation).map_or(sill, |[_, other]| other.min(sill))),
                     COVER if -value > sill.max(cells.heads[other as usize]) => value,
-                    COVER => continue,
+                    SURE if brink >= sill => value,
+                    COVER | SURE => continue,
                     REST => value.max(bottoms_at(entry, equation).map_or(sill, |[_, it]| it.max(kept_at).min(sill))),
                     _ if value != REACHED && -value > sill => value,
                     _ if value != REACHED => continue,
@@ -145,9 +147,11 @@ impl Still {
         let mut settings = Settings { stages: vec![f64::NAN; patch.own_rows()], ..Settings::default() };
         let (mut rows, mut placed, metre) =
             (patch.equations(), self.placed.iter().peekable(), cells.survey.scales.metre);
-        for (point, marks @ &[_, cover, reach, rest]) in self.marks.values[..patch.own_rows()].iter().enumerate() {
+        for (point, marks @ &[_, cover, reach, sure, rest]) in self.marks.values[..patch.own_rows()].iter().enumerate()
+        {
             let placing = placed.next_if(|it| it.0 as usize == point).map(|it| it.1);
-            let (head, floor) = (cells.heads[point], rest.max(brink(marks)));
+            let (head, floor) =
+                (cells.heads[point], rest.max(brink(marks, sure == REACHED || is_of_a_solution(cells))));
             let level = (reach != REACHED && rest.is_finite()).then(|| rest.max(-reach));
             let level = match placing {
                 // The flood's level is the rounder number.
@@ -187,9 +191,14 @@ fn cover(cells: &Cells, point: usize, Placing { risen_by, rim, .. }: Placing) ->
     if risen_by > NEAR * cells.survey.scales.metre { -cells.heads[point].min(rim) } else { UNMARKED }
 }
 
-/// The least head that a cell has if it is reached.
-fn brink(marks: &[f64; 4]) -> f64 {
-    if marks[BRINK] == UNMARKED { f64::NEG_INFINITY } else { marks[BRINK] }
+/// Other heads may show a hollow as fed that is not.
+fn is_of_a_solution(cells: &Cells) -> bool {
+    cells.survey.round == Round::Keep
+}
+
+/// The least head that a cell has if it is reached, and that can be trusted.
+fn brink(marks: &[f64; 5], is_trusted: bool) -> f64 {
+    if is_trusted && marks[BRINK] != UNMARKED { marks[BRINK] } else { f64::NEG_INFINITY }
 }
 
 /// The first mark of a cell that gets this `flow` from water at this `level`, through a face by which none could go back.

@@ -71,8 +71,9 @@ enum Failure {
 }
 
 pub(super) fn join(one: Gathered, other: Gathered) -> Gathered {
-    let is_sound =
-        |it: &Excerpt| !it.bodies.is_empty() && it.flows.iter().all(|flow| (flow.body as usize) < it.bodies.len());
+    let is_sound = |it: &Excerpt| {
+        it.bodies.len() + it.unfed.len() > 0 && it.flows.iter().all(|flow| (flow.body as usize) < it.bodies.len())
+    };
     let all = Vec::from_iter(one?.into_iter().chain(other?).filter(is_sound));
     let mut flows = all.iter().flat_map(|it| &it.flows);
     flows.nth(MOST_FLOWS).map(|it| it.from).map_or(Ok(all), Err)

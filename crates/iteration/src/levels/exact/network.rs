@@ -1,7 +1,7 @@
 //! Loose water as a small network. Cells that are joined well under water are one *body*, whose heads all shift alike.
 //! The faces inside a body drop out, and their rounding with them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use freewheel_model::{BlockId, inspection::Forest};
 use qd::Quad;
@@ -15,6 +15,8 @@ pub(in crate::levels) struct Excerpt {
     pub block: BlockId,
     pub bodies: Vec<Body>,
     pub flows: Vec<Flow>,
+    /// The row numbers of its cells that lie beside loose water, and that no source reaches.
+    pub unfed: Vec<u64>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -124,10 +126,15 @@ impl Network {
             homes.push(if first == at { [part, bodies.len()] } else { homes[first] });
             if first == at { bodies.push(piece) } else { bodies[homes[at][1]].merge(piece) }
         }
+        let unfed = BTreeSet::from_iter(excerpts.iter().flat_map(|it| &it.unfed).copied());
         for (piece, flow) in flows {
             let ([part, from], to) = (homes[piece], beyond(flow).map(|other| homes[other][1]));
-            let edge =
-                Edge { from, to, law: flow.law, rows: [Some(flow.from), flow.to], base: flow.heads, places: [0; 2] };
+            // The method leaves a film on ground that no source reaches. Kept at its head, that would be a spring, and fill the water below.
+            let (law, [head, other]) = (flow.law, flow.heads);
+            let is_stale =
+                to.is_none() && flow.to.is_some_and(|it| unfed.contains(&it)) && law.loss(head, other)[0] < 0.0;
+            let base = [head, if is_stale { law.gives_above().min(other) } else { other }];
+            let edge = Edge { from, to, law, rows: [Some(flow.from), flow.to], base, places: [0; 2] };
             networks[part].edges.extend((to != Some(from)).then_some(edge));
         }
         (networks, homes)
