@@ -116,6 +116,10 @@ impl Unit for Deferred {
         if self.waiting.is_some() { None } else { self.unit.disturbance() }
     }
 
+    fn acknowledge(&mut self, publish: &mut Vec<Update>) {
+        self.unit.acknowledge(publish);
+    }
+
     fn step(&mut self, publish: &mut Vec<Update>) -> Step {
         let Some(Waiting { patch, start, spread, .. }) = &mut self.waiting else {
             let (step, announced) = (self.unit.step(publish), std::mem::take(&mut self.announced));

@@ -204,6 +204,10 @@ impl Unit for Levelled {
         if self.is_solving() { self.inner.disturbance() } else { None }
     }
 
+    fn acknowledge(&mut self, publish: &mut Vec<Update>) {
+        self.inner.acknowledge(publish);
+    }
+
     fn step(&mut self, publish: &mut Vec<Update>) -> Step {
         match &mut self.phase {
             Phase::Solving => self.inner.step(publish),

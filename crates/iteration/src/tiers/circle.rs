@@ -128,7 +128,10 @@ impl Contact {
 
 impl Heard {
     fn hear(&mut self, values: Slab<f64>) {
-        self.former = self.values.replace(values).filter(|_| self.standing == Some(Standing::UnderWay));
+        // A block that rests repeats itself, which says nothing of how far it has come.
+        if self.values.as_ref() != Some(&values) {
+            self.former = self.values.replace(values).filter(|_| self.standing == Some(Standing::UnderWay));
+        }
         (self.is_fresh, self.has_answered, self.is_in_round) = (true, true, true);
         self.unused = self.unused.saturating_add(1);
     }

@@ -3,22 +3,32 @@
 //! One rule holds a unit back: a step waits until it is *worthwhile*. It is so at once if others wait for it, or if the
 //! unit has news that matters, and in any case after a while. Until then the unit is stepped only when its worker has
 //! nothing better to do, at the pace of [`idling`](super::idling).
+//!
+//! A block that has done its part, and whose news does not matter, *rests* far longer, and only repeats what it last said. On real
+//! ground most blocks are done in half the time of the hardest. Their sweeps would cost as much again, and keep that one from a thread.
 
 use std::time::Duration;
 
 use freewheel_iteration::Readiness;
 
 use super::{
+    idling::SHORTEST_PAUSE,
     resident::{Need, Resident},
     troupe::Troupe,
 };
-use crate::{Time, notice::Subject};
+use crate::{
+    Time,
+    notice::{Ample, Subject},
+    post::Mailbox,
+};
 
 /// A block that cannot tell whether its neighbours have undone its work looks again after this many rounds of its worker.
 const ROUNDS_SAT_OUT: f64 = 5.0;
 /// Any step is worthwhile after this long. Blocks that keep each other busy would otherwise starve one that waits for more
 /// news, and all who wait for it.
 const LONGEST_NEGLECT: Duration = Duration::from_secs(1);
+/// A block rests for this many rounds of its worker after each sweep.
+const ROUNDS_RESTED: u32 = 20;
 
 pub(super) struct Due<'a> {
     pub resident: &'a Resident,
@@ -43,7 +53,8 @@ impl Troupe {
     /// Of every unit that could be stepped, as things stand.
     pub(super) fn dues(&self, now: Time) -> impl Iterator<Item = Due<'_>> {
         let (work, called_at) = (&self.work, self.iterate_called_at());
-        let sitting_out = self.sweep().mul_f64(ROUNDS_SAT_OUT * self.share.stretch()).min(LONGEST_NEGLECT);
+        let (round, is_idle) = (self.sweep(), self.residents.values().all(|resident| resident.task.is_none()));
+        let sitting_out = round.mul_f64(ROUNDS_SAT_OUT * self.share.stretch()).min(LONGEST_NEGLECT);
         let begun = self.residents.values().filter(|resident| resident.is_free(work.run.run));
         begun.filter_map(move |resident| {
             let after = |wait: Duration| match resident.stepped_at + wait {
@@ -57,16 +68,39 @@ impl Troupe {
                 (Readiness::Urgent, _) => (now, Rank::OutOfCredit),
                 (Readiness::Fresh, Need::Unfinished | Need::Disturbed) => (now, Rank::Fresh),
                 (Readiness::Fresh, Need::Unknown) => after(sitting_out),
-                (Readiness::Fresh, Need::Calm) | (Readiness::Stale, _) => after(LONGEST_NEGLECT),
                 (Readiness::Blocked, _) => return None,
+                // A worker never stands still, so with nothing else to do it sweeps one of those that rest.
+                _ if resident.is_resting(now, round, work.ample) => {
+                    is_idle.then(|| (self.idling.pause_ends(), Rank::Stale))?
+                }
+                (Readiness::Fresh, Need::Calm) | (Readiness::Stale, _) => after(LONGEST_NEGLECT),
             };
             Some(Due { resident, at, rank })
         })
+    }
+
+    /// Has the blocks that rest repeat themselves, about as often as they could sweep.
+    pub(super) fn repeat(&mut self, now: Time, mailbox: &mut Mailbox) {
+        let (round, work) = (self.sweep(), &self.work);
+        let interval = round.clamp(SHORTEST_PAUSE, LONGEST_NEGLECT);
+        for resident in self.residents.values_mut().filter(|resident| resident.is_free(work.run.run)) {
+            if now >= resident.stepped_at.max(resident.repeated_at) + interval
+                && resident.is_resting(now, round, work.ample)
+            {
+                resident.repeat(now, mailbox);
+            }
+        }
     }
 
     /// When the snapshot under way was first seen, if it is one of the iterate.
     fn iterate_called_at(&self) -> Option<Time> {
         let order = self.work.snapshot.filter(|order| order.subject == Subject::Iterate)?;
         self.snapshot_heard.filter(|&(number, _)| number == order.number).map(|(_, at)| at)
+    }
+}
+
+impl Resident {
+    fn is_resting(&self, now: Time, round: Duration, ample: Ample) -> bool {
+        self.need(ample) == Need::Calm && now < self.stepped_at + round * ROUNDS_RESTED
     }
 }

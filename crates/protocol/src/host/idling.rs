@@ -7,7 +7,8 @@ use std::{ops::Range, time::Duration};
 
 use crate::Time;
 
-const PAUSE: Range<Duration> = Duration::from_millis(25)..Duration::from_millis(150);
+pub(super) const SHORTEST_PAUSE: Duration = Duration::from_millis(25);
+const PAUSE: Range<Duration> = SHORTEST_PAUSE..Duration::from_millis(150);
 /// The pause is this part of the time since there was something new.
 const WAITED_PER_PAUSE: u32 = 4;
 

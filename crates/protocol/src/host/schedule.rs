@@ -259,6 +259,7 @@ impl Troupe {
         for resident in self.residents.values_mut().filter(|resident| resident.has_begun(run.run)) {
             resident.read_letters(mailbox, self.work.ample);
         }
+        self.repeat(now, mailbox);
         let due = Vec::from_iter(self.dues(now).filter(|due| due.at <= now));
         let (first, turn) = (due.iter().map(|due| due.rank).min().filter(|&first| first <= lowest)?, self.turns + 1);
         let claim = |due: &Due| {

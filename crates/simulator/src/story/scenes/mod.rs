@@ -16,6 +16,7 @@ mod queue;
 mod relief;
 mod repair;
 mod repeats;
+mod resting;
 mod restoring;
 mod runaways;
 mod sickness;
