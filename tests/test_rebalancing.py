@@ -224,6 +224,24 @@ def test_a_simulation_that_has_grown_is_solved_on_its_twin(tmp_path, has_crossed
         assert heads(cluster, last)[6 * 12 + 8] == pytest.approx(true_head(whole))
 
 
+def test_a_simulation_goes_on_at_its_twin_just_after_the_coordinator_has_changed(tmp_path):
+    whole = through([1, 2, 3], valley())
+    with Sites(tmp_path, "--sites=3", "--workers=6") as cluster:
+        job = cluster.run("simulate", write_anew(whole.isel(time=slice(2)), tmp_path / "days.zarr")).json()
+        cluster.await_spares([job])
+        layout = cluster.ask("GET", f"/v1/models/{job['model']}/layout")
+        lost = cluster.at(int(layout["sites"][layout["blocks"][0]["site"]].removeprefix("site")))
+        cluster.destroy(lost)
+        wait_until(lambda: any(site["absent"] for site in cluster.run("workers").json()["sites"]), "its absence")
+        twin = cluster.run("rebalance", "days").json()["id"]
+        store = write_anew(whole, tmp_path / "days.zarr")
+        cluster.stop(*cluster.workers)
+        for name in {*cluster.workers} - {*lost}:
+            cluster.start(name)
+        last = cluster.run("simulate", store).json()
+        assert (last["model"], last["from_job"]) == (twin, job["id"])
+
+
 def test_a_simulation_goes_on_from_the_spares_of_its_last_heads(tmp_path):
     whole = through([1, 2, 3], valley())
     with Sites(tmp_path, "--sites=3", "--workers=6") as cluster:

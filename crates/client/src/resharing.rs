@@ -137,10 +137,17 @@ impl Client {
         }
     }
 
+    /// Waits while a site is silent but not yet absent, as even a lost one is for a new coordinator's first seconds.
     pub(super) async fn is_in_reach(&self, model: u64) -> Result<bool> {
-        let (layout, cluster) = tokio::try_join!(self.layout(model), self.cluster())?;
-        let is_well = |site| cluster.sites.iter().any(|it| it.name == site && !it.absent && it.trouble.is_none());
-        Ok(layout.distinct_sites().into_iter().all(is_well))
+        let mut patience = self.patience();
+        loop {
+            let (layout, cluster) = tokio::try_join!(self.layout(model), self.cluster())?;
+            let well = |name| cluster.sites.iter().find(|it| it.name == name && !it.absent && it.trouble.is_none());
+            let sites: Option<Vec<_>> = layout.distinct_sites().into_iter().map(well).collect();
+            let Some(sites) = sites else { return Ok(false) };
+            let Some(silent) = sites.iter().find(|site| !site.reachable) else { return Ok(true) };
+            patience.endure(Error::unavailable(format!("site {} does not answer", silent.name))).await?;
+        }
     }
 
     async fn can_go_on(&self, Simulation { model, certified, .. }: &Simulation) -> Result<bool> {
