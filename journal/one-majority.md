@@ -40,6 +40,14 @@ A read now needs its site's lead, so it waits while that seat is vacant.
 
 A confirmation reaches a client at another site one crossing after its commit, where it took two (`scenes/crossings.rs`), since that site and the coordinator's are a majority.
 
+On six workers at three sites, with 40 ms of delay on each link and on a crowded machine, a tiny night is no slower. Each figure is the median of seven commands on a new cluster, in seconds.
+
+| | Before (`f0ce2ffa`) | With voters |
+| --- | --- | --- |
+| `submit` | 0.50, 0.62, 0.56, 0.56 | 0.68, 0.53, 0.64, 0.50 |
+| `submit --wait` | 0.99, 1.06, 1.04, 1.05 | 0.98, 1.05, 1.06, 1.04 |
+| `status` | 0.27, 0.36, 0.14, 0.29 | 0.30, 0.34, 0.31, 0.30 |
+
 ## Checks
 
 `simulate --lost-store` puts the store back to its state after any write, while machines stop, hang, join and are cut off (`story/put_back.rs`). `bench/sabotage` plants `one-voter-confirms` and `calls-no-roll` for it. `bench/audit put-back` does the same once, on real processes under load.
@@ -66,3 +74,4 @@ The rule waited as a patch while two of the simulator's tests failed, and while 
 - **Seed 2056370 was no fault of the voters.** They changed the timing, and so showed that one lucky snapshot could make a steady fall count as a stall ([N860](bugs/N860-a-steady-fall-was-taken-for-a-stall.md)).
 - **A read could get a result deleted.** A worker counts as never having stopped since a version if its first reply had that version ([N210](bugs/N210-a-file-outlives-a-brief-coordinator.md)). The voters' replies now carried a lineage too, and they also answer for a backup on which no coordinator has yet written.
   Two restarted workers that were asked just then passed for veterans, and the files that the backup lacked were deleted. Only the coordinator's replies count again. An older test met it by chance, and `test_reads_that_wait_for_a_backup_to_be_accepted_do_not_get_its_later_results_deleted` aims at it.
+- **Voters change often on a starved machine,** since a worker that is set aside counts as unwell. Each change costs two writes. No test failed for it, and nothing damps it yet.
