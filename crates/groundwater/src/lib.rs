@@ -4,6 +4,7 @@
 mod budget;
 mod ground;
 pub mod laws;
+mod packed;
 pub mod scan;
 mod stress;
 pub mod terms;
@@ -11,6 +12,7 @@ pub mod tile;
 
 pub use budget::{Budget, Exchange, Flow};
 pub use ground::{Cell, Direction, Face, Formulation};
+pub use packed::{PAGE, Packed, Pages};
 pub use stress::{Reservoir, Storage, Stress};
 pub use tile::Tile;
 

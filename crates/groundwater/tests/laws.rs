@@ -88,8 +88,8 @@ fn faces_have_the_rates_and_derivatives_of_their_terms() {
     assert!(capped > 1000);
 }
 
-/// A ragged tile with some of everything, and heads for it.
-fn random_tile(dice: &mut Dice) -> (Tile, Withdrawals, Vec<f64>) {
+/// A ragged tile with some of everything, and heads for it. A `patchy` one lacks its layers over whole pages.
+fn random_tile(dice: &mut Dice, patchy: bool) -> (Tile, Withdrawals, Vec<f64>) {
     let (layers, holes, is_transient) = (1 + (4.0 * dice.unit()) as usize, 0.3 * dice.unit(), dice.chance(0.5));
     let rows = Vec::from_iter((0..9).map(|_| Vec::from_iter((3..40).filter(|_| !dice.chance(holes)))));
     let starts = (0..=rows.len()).map(|row| rows[..row].iter().map(Vec::len).sum::<usize>() as u32).collect();
@@ -100,26 +100,29 @@ fn random_tile(dice: &mut Dice) -> (Tile, Withdrawals, Vec<f64>) {
     let extents = Vec::from_iter(
         (0..layers * count).map(|cell| if has_table[cell / count] { dice.extent() } else { extent(cell) }),
     );
-    let role = |extent: &Extent| match (dice.chance(holes), extent.bottom.is_finite()) {
+    let role = |(cell, extent): (usize, &Extent)| match (
+        dice.chance(holes) || patchy && cell % 83 < 60,
+        extent.bottom.is_finite(),
+    ) {
         (true, _) => Role::Inactive,
         (false, true) => Role::Convertible,
         (false, false) => Role::Confined,
     };
-    let roles = Vec::from_iter(extents.iter().map(role));
+    let roles = Vec::from_iter(extents.iter().enumerate().map(role));
     let is_active = |cell: usize| roles[cell] != Role::Inactive;
     let mut faces = |is_open: &dyn Fn(usize) -> bool| {
         Vec::from_iter((0..roles.len()).map(|cell| if is_active(cell) && is_open(cell) { dice.size() } else { 0.0 }))
-            .into()
     };
     let leads = |cell: usize, side: usize| {
         let other = beside[cell % count][side];
         other != NO_COLUMN && is_active(cell - cell % count + other as usize)
     };
-    let (east, south) = (faces(&|cell| leads(cell, 2)), faces(&|cell| leads(cell, 3)));
-    let below = faces(&|cell| (cell + count..roles.len()).step_by(count).any(is_active));
-    let storage = is_transient.then(|| Stores { elastic: faces(&|_| true), datum: faces(&|_| true) });
+    let (east, south) = (faces(&|cell| leads(cell, 2)).into(), faces(&|cell| leads(cell, 3)).into());
+    let below = faces(&|cell| (cell + count..roles.len()).step_by(count).any(is_active)).into();
+    let storage = is_transient.then(|| Stores { elastic: faces(&|_| true).into(), datum: faces(&|_| true).into() });
     let table = |layer: usize| {
-        let mut sizes = |part: f64| (0..count).map(|_| if dice.chance(part) { dice.size() } else { 0.0 }).collect();
+        let mut sizes =
+            |part: f64| Vec::from_iter((0..count).map(|_| if dice.chance(part) { dice.size() } else { 0.0 }));
         let extents = &extents[layer * count..][..count];
         WaterTable {
             layer,
@@ -127,11 +130,11 @@ fn random_tile(dice: &mut Dice) -> (Tile, Withdrawals, Vec<f64>) {
                 .map(|it| if is_active(layer * count + it) { extents[it].bottom } else { f64::NEG_INFINITY })
                 .collect(),
             thickness: extents.iter().map(|extent| extent.thickness).collect(),
-            half_x: sizes(1.0),
-            half_y: sizes(1.0),
-            wall_east: sizes(0.1),
-            wall_south: sizes(0.1),
-            pores: sizes(1.0),
+            half_x: sizes(1.0).into(),
+            half_y: sizes(1.0).into(),
+            wall_east: sizes(0.1).into(),
+            wall_south: sizes(0.1).into(),
+            pores: sizes(1.0).into(),
         }
     };
     let tables = (0..layers).filter(|&layer| has_table[layer]).map(table).collect();
@@ -190,7 +193,7 @@ fn random_tile(dice: &mut Dice) -> (Tile, Withdrawals, Vec<f64>) {
 /// With no barriers, a drain in every cell and heads that are nearly level, most rows take the quick ways.
 fn make_lowland(tile: &mut Tile, heads: &mut [f64], dice: &mut Dice) {
     tile.tables.iter_mut().for_each(|table| (table.wall_east, table.wall_south) = Default::default());
-    let highest = tile.tables.iter().flat_map(|table| table.bottom.iter().copied()).fold(0.0, f64::max);
+    let highest = tile.tables.iter().flat_map(|table| table.bottom.iter()).fold(0.0, f64::max);
     heads.iter_mut().for_each(|head| *head = highest + 0.2 * dice.unit());
     let drain = |cell: usize| {
         let (conductance, stage) = (dice.size(), highest + 0.2 * dice.unit());
@@ -219,9 +222,9 @@ fn the_layers_that_are_always_scanned_end_where_no_water_passes_through_an_inact
 
 #[test]
 fn a_scan_finds_the_losses_and_slopes_of_the_rows() {
-    for seed in 0..400 {
-        let (mut tile, withdrawals, mut heads) = random_tile(&mut Dice(seed));
-        if seed >= 200 {
+    for seed in 0..600 {
+        let (mut tile, withdrawals, mut heads) = random_tile(&mut Dice(seed), seed >= 400);
+        if (200..500).contains(&seed) {
             make_lowland(&mut tile, &mut heads, &mut Dice(seed));
         }
         let (beside, count) = (tile.columns.beside(), tile.columns.len());

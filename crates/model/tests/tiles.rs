@@ -39,7 +39,7 @@ fn a_difference_gives_the_other_tile_in_few_bytes_and_a_damaged_one_does_no_harm
     let other = Tile { boundaries: boundaries.clone().into(), ..Tile::clone(tile) };
     let difference = tile.difference_to(&other).unwrap();
     let read = tile.with_difference(&difference).unwrap();
-    assert!(read == other && read.check_against(tile).is_ok() && read.east.as_ptr() == tile.east.as_ptr());
+    assert!(read == other && read.check_against(tile).is_ok() && read.east.is(&tile.east));
     assert!(boundaries.len() > 100 && difference.len() < 16 * boundaries.len(), "{}", difference.len());
 
     for at in 0..difference.len() {

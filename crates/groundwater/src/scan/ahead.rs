@@ -5,6 +5,8 @@
 
 use std::ops::Range;
 
+use crate::Packed;
+
 const LINE: usize = 64;
 
 #[derive(Default)]
@@ -25,6 +27,11 @@ impl Ahead {
             self.wanted.push(part.as_ptr() as usize..part.as_ptr_range().end as usize);
             self.bytes += size_of_val(part);
         }
+    }
+
+    #[inline]
+    pub fn want_packed(&mut self, array: &Packed, part: &Range<usize>) {
+        self.want(array.memory_of(part), &(0..usize::MAX));
     }
 
     /// All that is wanted is to be fetched in so many steps.

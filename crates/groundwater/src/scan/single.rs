@@ -6,8 +6,9 @@ use multiversion::multiversion;
 
 use super::{faces::or_linear, lists::to_fixed_head};
 use crate::{
-    Tile,
+    Packed, Tile,
     laws::{self, Boundary, Evapotranspiration, Extent, Loss, NEARLY_DRY, SEALED, Side, Store, Support, lesser},
+    tile,
 };
 
 /// Conductances are in proportion to a wet thickness, which may change by this part of itself before the cell has strayed.
@@ -18,7 +19,7 @@ const MOST_STEPS: usize = 12;
 /// One cell's equation, with its neighbours' heads held.
 pub struct Single<'a> {
     pub(super) tile: &'a Tile,
-    pub(super) wells: &'a [f64],
+    pub(super) rates: &'a Packed,
     pub extent: Extent,
     /// The conductance to the nearest active cell above and beneath, and its head.
     pub(super) upright: [[f64; 2]; 2],
@@ -26,12 +27,13 @@ pub struct Single<'a> {
     pub(super) sides: [[f64; 4]; 7],
     /// Elastic, pores and the datum.
     pub(super) store: Option<[f64; 3]>,
-    /// Conductances, stages and floors.
-    pub(super) boundaries: [&'a [f64]; 3],
     pub(super) weakest_link: f64,
+    /// Where it comes in each list, and among the `rates` of the withdrawals.
+    pub(super) boundaries: Range<usize>,
     pub(super) ramps: Range<usize>,
     pub(super) supports: Range<usize>,
     pub(super) fixed_faces: Range<usize>,
+    pub(super) wells: Range<usize>,
 }
 
 impl Single<'_> {
@@ -52,17 +54,18 @@ impl Single<'_> {
             Some([elastic, _, datum]) => sum += laws::linear(elastic, [head, datum]).into(),
             None => {}
         }
-        let [conductances, stages, floors] = self.boundaries;
-        for ((&conductance, &stage), &floor) in conductances.iter().zip(stages).zip(floors) {
+        for tile::Boundary { conductance, stage, floor, .. } in
+            self.boundaries.clone().map(|at| tile.boundaries.get(at))
+        {
             sum += Boundary { conductance, stage, floor }.loss(head, self.weakest_link);
         }
         self.ramps.clone().for_each(|at| sum += ramp(tile, at).loss(head));
         for at in self.supports.clone() {
-            sum += Support { conductance: tile.supports.conductance[at], level: tile.supports.level[at] }
+            sum += Support { conductance: tile.supports.conductance.at(at), level: tile.supports.level.at(at) }
                 .loss(extent, head);
         }
         self.fixed_faces.clone().for_each(|at| sum += to_fixed_head(tile, at, own));
-        self.wells.iter().for_each(|&rate| sum += laws::well(rate, extent, head));
+        self.wells.clone().for_each(|at| sum += laws::well(self.rates.at(at), extent, head));
         sum
     }
 
@@ -100,9 +103,9 @@ impl Single<'_> {
     fn strays(&self, from: f64, to: f64) -> bool {
         let (Extent { bottom, thickness }, crosses) = (self.extent, |switch| crosses(switch, from, to));
         drifts(self.extent, from, to, self.store.is_some())
-            || self.boundaries[2].iter().any(|&floor| crosses(floor))
+            || self.boundaries.clone().any(|at| crosses(self.tile.boundaries.floor.at(at)))
             || !self.wells.is_empty() && crosses(bottom + NEARLY_DRY * thickness)
-            || self.supports.clone().any(|at| crosses(self.tile.supports.level[at].next_up()))
+            || self.supports.clone().any(|at| crosses(self.tile.supports.level.at(at).next_up()))
             || self
                 .ramps
                 .clone()
@@ -145,7 +148,7 @@ fn through_sides(
 #[inline(always)]
 pub(super) fn ramp(tile: &Tile, at: usize) -> Evapotranspiration {
     let ramps = &tile.evapotranspiration;
-    Evapotranspiration { rate: ramps.rate[at], surface: ramps.surface[at], depth: ramps.depth[at] }
+    Evapotranspiration { rate: ramps.rate.at(at), surface: ramps.surface.at(at), depth: ramps.depth.at(at) }
 }
 
 #[inline(always)]

@@ -6,7 +6,7 @@ use multiversion::multiversion;
 
 use super::{
     Beside, Window, cut,
-    lists::{List, Lists},
+    lists::{List, Listed, Lists},
     single::{Single, crosses, drifts, may_drift, ramp},
 };
 use crate::{
@@ -21,40 +21,16 @@ pub struct Singles<'a> {
     lists: Lists<'a>,
     beside: &'a Beside,
     roles: &'a [u8],
-    /// East, south and below.
-    faces: [&'a [f64]; 3],
-    /// Conductances, stages and floors.
-    boundaries: [&'a [f64]; 3],
-    tables: Vec<Option<Table<'a>>>,
-}
-
-#[derive(Clone, Copy)]
-struct Table<'a> {
-    bottom: &'a [f64],
-    thickness: &'a [f64],
-    /// Along x and along y.
-    halves: [&'a [f64]; 2],
-    walls: [&'a [f64]; 2],
-    pores: &'a [f64],
+    tables: Vec<Option<&'a WaterTable>>,
+    /// For a row's bottoms and thicknesses.
+    rooms: [Vec<f64>; 2],
 }
 
 impl<'a> Singles<'a> {
     pub fn new(tile: &'a Tile, beside: &'a Beside, window: &'a Window, withdrawals: &'a Withdrawals) -> Self {
-        let table = |it: &'a WaterTable| Table {
-            bottom: &it.bottom,
-            thickness: &it.thickness,
-            halves: [&it.half_x, &it.half_y],
-            walls: [&it.wall_east, &it.wall_south],
-            pores: &it.pores,
-        };
-        Self {
-            lists: Lists::new(tile, window, withdrawals),
-            beside,
-            roles: &tile.roles,
-            faces: [&tile.east, &tile.south, &tile.below],
-            boundaries: [&tile.boundaries.conductance, &tile.boundaries.stage, &tile.boundaries.floor],
-            tables: (0..tile.layers).map(|layer| tile.table(layer).map(table)).collect(),
-        }
+        let (lists, tables) =
+            (Lists::new(tile, window, withdrawals), (0..tile.layers).map(|it| tile.table(it)).collect());
+        Self { lists, beside, roles: &tile.roles, tables, rooms: Default::default() }
     }
 
     /// Sets a layer's bit in the marks of some columns, where its cell strays in moving between two heads. Returns whether any does.
@@ -66,28 +42,25 @@ impl<'a> Singles<'a> {
         marks: &mut [u64],
     ) -> bool {
         let (tile, cells) = (self.lists.tile, super::shifted(&columns, layer * self.beside.count()));
-        let (table, bit, mut any) = (self.tables[layer], 1 << layer, 0);
-        let [bottom, thickness] =
-            table.map_or([&[][..]; 2], |it| [it.bottom, it.thickness].map(|it| &it[columns.clone()]));
-        if table.is_some() {
+        let (bit, mut any, lists, [first, second]) = (1 << layer, 0, &mut self.lists, &mut self.rooms);
+        if let Some(table) = self.tables[layer] {
+            let (bottom, thickness) =
+                (table.bottom.read(columns.clone(), first), table.thickness.read(columns, second));
             any |= mark_drifts(marks, bit, [from, to, bottom, thickness], tile.storage.is_some());
+            for (_, k) in lists.placed(List::Withdrawals, layer, &cells) {
+                let mark = u64::from(crosses(bottom[k] + NEARLY_DRY * thickness[k], from[k], to[k])) * bit;
+                (marks[k], any) = (marks[k] | mark, any | mark);
+            }
         }
-        let (run, rest) = self.lists.run_and_rest(List::Boundaries, layer, &cells);
-        any |= mark_crossings(marks, bit, [from, to], &self.boundaries[2][run]);
-        let mut mark = |k: usize, switch: f64| {
-            let mark = u64::from(crosses(switch, from[k], to[k])) * bit;
-            (marks[k], any) = (marks[k] | mark, any | mark);
-        };
-        rest.for_each(|(at, k)| mark(k, self.boundaries[2][at]));
-        for (_, k) in self.lists.placed(List::Withdrawals, layer, &cells).filter(|_| table.is_some()) {
-            mark(k, bottom[k] + NEARLY_DRY * thickness[k]);
-        }
-        let (levels, ramps) = (&*tile.supports.level, &tile.evapotranspiration);
-        self.lists.placed(List::Supports, layer, &cells).for_each(|(at, k)| mark(k, levels[at].next_up()));
-        let (surfaces, depths) = (&*ramps.surface, &*ramps.depth);
-        for (at, k) in self.lists.placed(List::Evapotranspiration, layer, &cells) {
-            mark(k, surfaces[at]);
-            mark(k, surfaces[at] - depths[at]);
+        let (listed, [floors]) = lists.fields(List::Boundaries, layer, &cells, [&tile.boundaries.floor]);
+        any |= mark_crossings(marks, bit, [from, to], listed, floors, |head, floor| head < floor);
+        let (listed, [levels]) = lists.fields(List::Supports, layer, &cells, [&tile.supports.level]);
+        any |= mark_crossings(marks, bit, [from, to], listed, levels, |head, level| head <= level);
+        let ramps = [&tile.evapotranspiration.surface, &tile.evapotranspiration.depth];
+        let (listed, [surfaces, depths]) = lists.fields(List::Evapotranspiration, layer, &cells, ramps);
+        first.splice(.., surfaces.iter().zip(depths).map(|(surface, depth)| surface - depth));
+        for switches in [surfaces, first] {
+            any |= mark_crossings(marks, bit, [from, to], listed, switches, |head, switch| head < switch);
         }
         any != 0
     }
@@ -103,45 +76,49 @@ impl<'a> Singles<'a> {
 
     #[inline(always)]
     pub fn extent(&self, layer: usize, column: usize) -> Extent {
-        let table = self.tables[layer].as_ref();
-        table.map_or(CONFINED, |table| Extent { bottom: table.bottom[column], thickness: table.thickness[column] })
+        let extent = |it: &WaterTable| Extent { bottom: it.bottom.at(column), thickness: it.thickness.at(column) };
+        self.tables[layer].map_or(CONFINED, extent)
     }
 
     /// That of a cell that [has terms](Role::has_terms). `head` is given a layer and a column.
     #[inline]
     pub fn equation(&mut self, layer: usize, column: usize, head: impl Fn(usize, usize) -> f64) -> Single<'a> {
-        let (tile, count, [east, south, below]) = (self.lists.tile, self.beside.count(), self.faces);
-        let (first, cell, table) = (layer * count, layer * count + column, self.tables[layer].as_ref());
+        let (tile @ Tile { east, south, below, .. }, count) = (self.lists.tile, self.beside.count());
+        let (first, cell, table) = (layer * count, layer * count + column, self.tables[layer]);
         let is_active = |layer: &usize| self.roles[layer * count + column] != Role::Inactive as u8;
-        let above = (0..layer).rfind(is_active).map_or([0.0; 2], |it| [below[it * count + column], head(it, column)]);
-        let beneath = (layer + 1..tile.layers).find(is_active).map_or([0.0; 2], |it| [below[cell], head(it, column)]);
+        let above =
+            (0..layer).rfind(is_active).map_or([0.0; 2], |it| [below.at(it * count + column), head(it, column)]);
+        let beneath =
+            (layer + 1..tile.layers).find(is_active).map_or([0.0; 2], |it| [below.at(cell), head(it, column)]);
         let mut sides = [[0.0; 4], [1.0; 4], [1.0; 4], [0.0; 4], [0.0; 4], [CONFINED.bottom; 4], [1.0; 4]];
         for (side, &other) in self.beside.of(column).iter().enumerate().filter(|&(_, &other)| other != NO_COLUMN) {
             let (other, axis) = (other as usize, usize::from(side % 3 == 0));
-            (sides[0][side], sides[4][side]) = ([east, south][axis][first + column.min(other)], head(layer, other));
-            if let Some(Table { bottom, thickness, halves, walls, .. }) = table {
-                (sides[1][side], sides[2][side]) = (halves[axis][column], halves[axis][other]);
-                sides[3][side] = walls[axis].get(column.min(other)).copied().unwrap_or(0.0);
-                (sides[5][side], sides[6][side]) = (bottom[other], thickness[other]);
+            (sides[0][side], sides[4][side]) = ([east, south][axis].at(first + column.min(other)), head(layer, other));
+            let Some(table) = table else { continue };
+            (sides[5][side], sides[6][side]) = (table.bottom.at(other), table.thickness.at(other));
+            if !tile.is_upstream {
+                let (halves, walls) = [(&table.half_x, &table.wall_east), (&table.half_y, &table.wall_south)][axis];
+                (sides[1][side], sides[2][side]) = (halves.at(column), halves.at(other));
+                sides[3][side] = walls.get(column.min(other)).copied().unwrap_or(0.0);
             }
         }
         let pores = table.and_then(|table| table.pores.get(column)).copied().unwrap_or(0.0);
         let store = tile.storage.as_ref().map(|stores| [stores.elastic[cell], pores, stores.datum[cell]]);
         let (extent, cells) = (self.extent(layer, column), &(cell..cell + 1));
         let boundaries = self.lists.find(List::Boundaries, layer, cells);
-        let wells = self.lists.find(List::Withdrawals, layer, cells);
         Single {
             tile,
-            wells: if wells.is_empty() { &[] } else { &self.lists.withdrawals.rate[wells] },
+            rates: &self.lists.withdrawals.rate,
             extent,
             upright: [above, beneath],
             sides,
             store,
-            weakest_link: self.lists.weakest_links[boundaries.clone()].first().map_or(0.0, |&it| it.into()),
-            boundaries: self.boundaries.map(|field| &field[boundaries.clone()]),
+            weakest_link: self.lists.weakest_links.get(boundaries.start).unwrap_or(0.0),
+            boundaries,
             ramps: self.lists.find(List::Evapotranspiration, layer, cells),
             supports: self.lists.find(List::Supports, layer, cells),
             fixed_faces: self.lists.find(List::FixedFaces, layer, cells),
+            wells: self.lists.find(List::Withdrawals, layer, cells),
         }
     }
 
@@ -152,15 +129,15 @@ impl<'a> Singles<'a> {
         let extents = columns.clone().map(|column| self.extent(layer, column));
         let mut heads = Vec::from_iter(extents.map(|extent| extent.bottom + extent.thickness));
         for (at, k) in self.lists.placed(List::Boundaries, layer, &cells) {
-            heads[k] = greater(heads[k], self.boundaries[1][at]);
+            heads[k] = greater(heads[k], tile.boundaries.stage.at(at));
         }
         for (at, k) in self.lists.placed(List::Evapotranspiration, layer, &cells) {
-            heads[k] = greater(heads[k], tile.evapotranspiration.surface[at]);
+            heads[k] = greater(heads[k], tile.evapotranspiration.surface.at(at));
         }
         if let Some(stores) = &tile.storage {
             let stores = stores.elastic[cells.clone()].iter().zip(&stores.datum[cells]);
             for ((head, column), (&elastic, &datum)) in heads.iter_mut().zip(columns).zip(stores) {
-                let table = self.tables[layer].filter(|table| table.bottom[column].is_finite());
+                let table = self.tables[layer].filter(|table| table.bottom.at(column).is_finite());
                 let store =
                     table.map(|it| Store { extent: self.extent(layer, column), elastic, pores: it.pores[column] });
                 let past = store.map_or(greater(*head, datum), |store| store.head_holding(datum));
@@ -189,12 +166,30 @@ fn mark_drifts(marks: &mut [u64], bit: u64, given: [&[f64]; 4], stores: bool) ->
     any
 }
 
+/// Marks the listed cells that are under their switches at one head, and not at the other.
 #[multiversion(targets("x86_64+avx2"))]
-fn mark_crossings(marks: &mut [u64], bit: u64, [from, to]: [&[f64]; 2], switches: &[f64]) -> u64 {
-    let mut any = 0;
-    for (((marks, &from), &to), &switch) in marks.iter_mut().zip(from).zip(to).zip(switches) {
-        let mark = u64::from(crosses(switch, from, to)).wrapping_neg() & bit;
-        (*marks, any) = (*marks | mark, any | mark);
+fn mark_crossings<Test: Fn(f64, f64) -> bool>(
+    marks: &mut [u64],
+    bit: u64,
+    heads: [&[f64]; 2],
+    listed: Listed<'_>,
+    switches: &[f64],
+    is_under: Test,
+) -> u64 {
+    let ([from, to], mut any) = (cut(heads, marks.len()), 0);
+    let crosses = |from, to, switch| is_under(from, switch) != is_under(to, switch);
+    if let Some(run) = listed.run() {
+        let heads = from[run.clone()].iter().zip(&to[run.clone()]);
+        for ((marks, (&from, &to)), &switch) in marks[run].iter_mut().zip(heads).zip(switches) {
+            let mark = u64::from(crosses(from, to, switch)).wrapping_neg() & bit;
+            (*marks, any) = (*marks | mark, any | mark);
+        }
+        return any;
+    }
+    for (k, &switch) in listed.places().zip(switches) {
+        if crosses(from[k], to[k], switch) {
+            (marks[k], any) = (marks[k] | bit, bit);
+        }
     }
     any
 }

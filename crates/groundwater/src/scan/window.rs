@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::Beside;
 use crate::{
-    Tile,
+    PAGE, Packed, Pages, Tile,
     laws::{either, lesser},
     tile::{NO_COLUMN, Role},
 };
@@ -20,7 +20,9 @@ pub struct Window {
     columns: Vec<Range<usize>>,
     runs: Vec<Vec<Run>>,
     /// That of the cell of each of the tile's boundaries.
-    pub(super) weakest_links: Vec<f32>,
+    pub(super) weakest_links: Packed,
+    /// For each layer, the columns round its active cells.
+    pub(super) present: Vec<Pages>,
 }
 
 /// Columns side by side in one row, each of which has its neighbour in the row before. Places count from the start of their rows.
@@ -54,7 +56,10 @@ impl Window {
         let switching =
             Vec::from_iter((0..tile.layers).filter(|&layer| tile.table(layer).is_some() || has_terms(layer)));
         let switching_depth = switching.last().map_or(0, |&deepest| clean_cut(tile, deepest + 1));
-        Self { rows, switching, switching_depth, columns, runs, weakest_links: weakest_links(tile, beside) }
+        let is_present = |roles: &[u8]| roles.iter().fold(0, |any, role| any | role) != Role::Inactive as u8;
+        let pages = |layer| Pages::new(&Vec::from_iter(tile.roles[tile.layer(layer)].chunks(PAGE).map(is_present)));
+        let (present, weakest_links) = ((0..tile.layers).map(pages).collect(), weakest_links(tile, beside));
+        Self { rows, switching, switching_depth, columns, runs, weakest_links, present }
     }
 
     /// Those in one row of the whole grid.
@@ -73,8 +78,8 @@ fn clean_cut(tile: &Tile, least: usize) -> usize {
     let mut passes = vec![false; tile.columns.len()];
     let is_clean = |&depth: &usize| {
         let (roles, mut is_clean) = (&tile.roles[tile.layer(depth - 1).start..], true);
-        let (below, under) = (&tile.below[tile.layer(depth - 1)], &roles[passes.len()..]);
-        for (((passes, &below), &upper), &lower) in passes.iter_mut().zip(below).zip(roles).zip(under) {
+        let (below, under) = (tile.below.part(tile.layer(depth - 1)), &roles[passes.len()..]);
+        for (((passes, &below), &upper), &lower) in passes.iter_mut().zip(&*below).zip(roles).zip(under) {
             *passes = (below > 0.0) | (*passes & (upper == Role::Inactive as u8));
             is_clean &= !*passes | (upper.min(lower) != Role::Inactive as u8);
         }
@@ -83,17 +88,27 @@ fn clean_cut(tile: &Tile, least: usize) -> usize {
     (1..tile.layers).find(is_clean).unwrap_or(tile.layers)
 }
 
-fn weakest_links(tile: &Tile, beside: &Beside) -> Vec<f32> {
-    let (count, roles, east, south, below) = (beside.count(), &*tile.roles, &*tile.east, &*tile.south, &*tile.below);
-    let weakest = |&cell: &u32| {
-        let (cell, layer, column) = (cell as usize, (cell / count as u32) as usize, (cell % count as u32) as usize);
-        let of =
-            |other: u32, faces: &[f64]| if other == NO_COLUMN { 0.0 } else { faces[cell - column + other as usize] };
-        let above = (0..layer).map(|layer| layer * count + column).rfind(|&other| roles[other] != Role::Inactive as u8);
-        let [north, west, ..] = beside.of(column);
-        let links =
-            [of(north, south), of(west, east), above.map_or(0.0, |it| below[it]), below[cell], east[cell], south[cell]];
-        links.into_iter().fold(f64::INFINITY, |least, link| either(link > 0.0, lesser(link, least), least)) as f32
-    };
-    tile.boundaries.cell.iter().map(weakest).collect()
+/// They are rounded to float32, which halves them.
+fn weakest_links(tile: &Tile, beside: &Beside) -> Packed {
+    let (count, roles, mut listed) = (beside.count(), &*tile.roles, &*tile.boundaries.cell);
+    let (mut weakest, mut rooms) = (Vec::with_capacity(listed.len()), <[Vec<f64>; 3]>::default());
+    while let Some(layer) = listed.first().map(|&cell| cell as usize / count) {
+        let (cells, [a, b, c]) = (tile.layer(layer), &mut rooms);
+        let [east, south, below] =
+            [(&tile.east, a), (&tile.south, b), (&tile.below, c)].map(|(it, room)| it.read(cells.clone(), room));
+        let of_layer;
+        (of_layer, listed) = listed.split_at(listed.partition_point(|&cell| (cell as usize) < cells.end));
+        weakest.extend(of_layer.iter().map(|&cell| {
+            let column = cell as usize - cells.start;
+            let of = |other: u32, faces: &[f64]| faces.get(other as usize).copied().unwrap_or(0.0);
+            let above = (0..layer).map(|it| it * count + column).rfind(|&it| roles[it] != Role::Inactive as u8);
+            let ([north, west, ..], above) = (beside.of(column), above.map_or(0.0, |it| tile.below.at(it)));
+            let links = [of(north, south), of(west, east), above, below[column], east[column], south[column]];
+            let least = links
+                .into_iter()
+                .fold(f64::INFINITY, |least, link| lesser(either(link > 0.0, link, f64::INFINITY), least));
+            f64::from(least as f32)
+        }));
+    }
+    weakest.into()
 }

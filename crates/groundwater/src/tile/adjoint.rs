@@ -4,8 +4,11 @@
 //! here, needs only that cell's own faces: `Σ pull · (λ − λ beyond) + ground · λ`. A face's *pull* is how much more leaves through it
 //! as the cell's head rises, and the *ground* is the same for its boundaries. Neither is ever negative.
 
-use super::{Role, Tile, Withdrawals};
-use crate::laws::{self, Extent, LEAST_WET, SEALED, Side};
+use super::{NO_COLUMN, Role, Tile, Withdrawals};
+use crate::{
+    Packed,
+    laws::{self, Extent, LEAST_WET, SEALED, Side},
+};
 
 pub struct Adjoint<'a> {
     tile: &'a Tile,
@@ -59,7 +62,7 @@ impl<'a> Adjoint<'a> {
             return [0.0, 0.0, 0.0, 1.0, 0.0, 0.0, 0.0];
         }
         let upper = (0..layer).rev().map(|layer| layer * count + column).find(|&it| tile.role(it) != Role::Inactive);
-        let (above, below) = (upper.map_or(0.0, |upper| tile.below[upper]), tile.below[cell]);
+        let (above, below) = (upper.map_or(0.0, |upper| tile.below.at(upper)), tile.below.at(cell));
         let [north, west, east, south] = self.pulls(layer, column);
         let diagonal = (north + west) + (east + south) + (above + below) + self.ground[cell];
         [-north, -west, -above, diagonal, -below, -east, -south]
@@ -72,7 +75,7 @@ impl<'a> Adjoint<'a> {
         let pulls = if is_empty && has_sink { [0.0; 4] } else { self.pulls(layer, column) };
         let sides = self.beside[column].into_iter().zip(pulls).filter(|it| it.1 != 0.0);
         let lower = (cell + count..tile.cells()).step_by(count).find(|&it| tile.role(it) != Role::Inactive);
-        sides.map(move |(other, _)| layer * count + other as usize).chain(lower.filter(|_| tile.below[cell] != 0.0))
+        sides.map(move |(other, _)| layer * count + other as usize).chain(lower.filter(|_| tile.below.at(cell) != 0.0))
     }
 
     #[inline]
@@ -83,10 +86,10 @@ impl<'a> Adjoint<'a> {
     /// The conductances of a cell's sides, were everything wet.
     #[inline]
     fn full_sides(&self, layer: usize, column: usize) -> [f64; 4] {
-        let ([north, west, ..], cells) = (self.beside[column], self.tile.layer(layer));
-        let (east, south) = (&self.tile.east[cells.clone()], &self.tile.south[cells]);
-        let of = |faces: &[f64], other: u32| faces.get(other as usize).copied().unwrap_or(0.0);
-        [of(south, north), of(east, west), east[column], south[column]]
+        let ([north, west, ..], first, Tile { east, south, .. }) =
+            (self.beside[column], layer * self.beside.len(), self.tile);
+        let of = |faces: &Packed, other: u32| if other == NO_COLUMN { 0.0 } else { faces.at(first + other as usize) };
+        [of(south, north), of(east, west), east.at(first + column), south.at(first + column)]
     }
 
     fn classify_stacks(&mut self, heads: &[f64]) {
@@ -100,7 +103,7 @@ impl<'a> Adjoint<'a> {
                 has_sink = has_sink || self.ground[cell] > 0.0;
                 has_pull = has_pull || self.pulls(layer, column) != [0.0; 4];
                 cells.push(cell);
-                if tile.below[cell] == 0.0 {
+                if tile.below.at(cell) == 0.0 {
                     let Extent { bottom, thickness } = tile.extent(cell);
                     let is_empty = (heads[cell] - bottom).abs() < LEAST_WET * thickness;
                     let stack = Stack { is_idle: !has_sink && !has_pull, is_empty, has_sink };
@@ -115,10 +118,10 @@ impl<'a> Adjoint<'a> {
 /// Those of one layer, by column, if it has a water table.
 fn pulls(tile: &Tile, layer: usize, beside: &[[u32; 4]], heads: &[f64]) -> Vec<[f64; 4]> {
     let Some(table) = tile.table(layer) else { return Vec::new() };
-    let (bottom, thickness, mut pulls) = (&*table.bottom, &*table.thickness, vec![[0.0; 4]; beside.len()]);
-    let axes = [(&tile.south, &*table.half_y, &*table.wall_south), (&tile.east, &*table.half_x, &*table.wall_east)];
+    let (bottom, thickness, mut pulls) = (table.bottom.whole(), table.thickness.whole(), vec![[0.0; 4]; beside.len()]);
+    let axes = [(&tile.south, &table.half_y, &*table.wall_south), (&tile.east, &table.half_x, &*table.wall_east)];
     for (axis, (conductances, halves, walls)) in axes.into_iter().enumerate() {
-        for (own, &full) in conductances[tile.layer(layer)].iter().enumerate().filter(|it| *it.1 != 0.0) {
+        for (own, &full) in conductances.part(tile.layer(layer)).iter().enumerate().filter(|it| *it.1 != 0.0) {
             let pair @ [_, next] = [own, beside[own][3 - axis] as usize];
             let sides = pair.map(|at| Side::new(Extent { bottom: bottom[at], thickness: thickness[at] }, heads[at]));
             let [by_own, by_next] = if sides.iter().all(|side| side.extent.bottom == f64::NEG_INFINITY) {
@@ -128,7 +131,7 @@ fn pulls(tile: &Tile, layer: usize, beside: &[[u32; 4]], heads: &[f64]) -> Vec<[
             } else if tile.is_upstream {
                 laws::upstream(full, sides).derivatives
             } else {
-                laws::standard(pair.map(|at| halves[at]), walls.get(own).copied().unwrap_or(0.0), sides).derivatives
+                laws::standard(pair.map(|at| halves.at(at)), walls.get(own).copied().unwrap_or(0.0), sides).derivatives
             };
             (pulls[own][3 - axis], pulls[next][axis]) = (by_own.max(0.0), (-by_next).max(0.0));
         }

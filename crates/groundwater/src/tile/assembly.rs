@@ -9,7 +9,7 @@ use super::{
     Boundary, Columns, Evapotranspiration, FixedFace, HeldCell, NO_COLUMN, Role, Stores, Support, Tile, WaterTable,
     flows::AXES,
 };
-use crate::{Cell, Exchange, Face, Flaw, Formulation, Stress, terms::Extent};
+use crate::{Cell, Exchange, Face, Flaw, Formulation, Packed, Stress, terms::Extent};
 
 /// A row, an x and a layer of the whole grid.
 pub type At = [u32; 3];
@@ -248,7 +248,9 @@ impl<G: Ground> Draft<'_, G> {
             let (cell, widths) = (self.cell(at)?, self.ground.widths([row, x]));
             Extent { bottom: bottom[column], thickness: thickness[column] } = cell.extent();
             for axis in 0..2 {
-                halves[axis][column] = widths[axis] / 2.0 / cell.k[axis] / widths[1 - axis];
+                if self.formulation != Formulation::Newton {
+                    halves[axis][column] = widths[axis] / 2.0 / cell.k[axis] / widths[1 - axis];
+                }
                 let wall = self.ground.wall(axis, at);
                 if wall != 0.0 && self.sides[axis][layer * self.count + column] != 0.0 {
                     walls[axis].resize(self.count, 0.0);
@@ -257,7 +259,7 @@ impl<G: Ground> Draft<'_, G> {
                 }
             }
         }
-        let ([half_y, half_x], [wall_south, wall_east]) = (halves.map(Slab::from), walls.map(Slab::from));
+        let ([half_y, half_x], [wall_south, wall_east]) = (halves.map(Packed::from), walls.map(Slab::from));
         let half_y = if half_y == half_x { half_x.clone() } else { half_y };
         let (bottom, thickness, pores) = (bottom.into(), thickness.into(), Slab::default());
         Ok(WaterTable { layer, bottom, thickness, half_x, half_y, wall_east, wall_south, pores })

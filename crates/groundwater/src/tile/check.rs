@@ -3,7 +3,7 @@
 use std::cell::LazyCell;
 
 use super::{NO_COLUMN, Role, Tile, WaterTable, Withdrawals};
-use crate::{Exchange, terms::Term};
+use crate::{Exchange, Packed, terms::Term};
 
 type Verdict = Result<(), &'static str>;
 
@@ -49,11 +49,11 @@ impl Tile {
 
     /// The same, of one that has the active cells of a tile that is `known` to be sound. What they share is not read again.
     pub fn check_against(&self, known: &Self) -> Verdict {
-        let faces = |tile: &Self| [&tile.east, &tile.south, &tile.below].map(|it| (it.as_ptr(), it.len()));
-        ensure(faces(self).iter().all(|&(_, length)| length == self.cells()), "its cells are miscounted")?;
+        let faces = [(&self.east, &known.east), (&self.south, &known.south), (&self.below, &known.below)];
+        ensure(faces.iter().all(|(own, _)| own.len() == self.cells()), "its cells are miscounted")?;
         ensure(all(&self.roles, |role| role <= Role::Convertible as u8), "a cell has no known role")?;
         let (has_its_roles, beside) = (self.roles == known.roles, LazyCell::new(|| self.columns.beside()));
-        if !has_its_roles || faces(self) != faces(known) {
+        if !has_its_roles || !faces.iter().all(|(own, known)| own.is(known)) {
             self.check_faces(&beside)?;
         }
         if !has_its_roles || self.tables != known.tables || self.storage != known.storage {
@@ -96,17 +96,18 @@ impl Tile {
     fn check_faces(&self, beside: &[[u32; 4]]) -> Verdict {
         let (count, roles) = (beside.len(), &*self.roles);
         ensure(
-            [&self.east, &self.south, &self.below].into_iter().all(|it| all(it, is_amount)),
+            [&self.east, &self.south, &self.below].into_iter().all(|it| it.all(is_amount)),
             "a conductance is negative or not finite",
         )?;
         let is_open = |role: u8| (role == Role::Halo as u8) | (role >= Role::Linear as u8);
         // For each column, whether its cell can be joined, and whether the one across a face can.
         let [mut here, mut across, mut beneath] = [(); 3].map(|()| vec![false; count]);
         let (sides, mut is_sound) = ([2, 3].map(|side| Vec::from_iter(beside.iter().map(|it| it[side]))), true);
+        let mut room = Vec::new();
         for cells in (0..self.layers).rev().map(|layer| self.layer(layer)) {
             here.iter_mut().zip(&roles[cells.clone()]).for_each(|(here, &role)| *here = is_open(role));
-            let mut join = |faces: &[f64], across: &[bool]| {
-                let ends = here.iter().zip(across).zip(&faces[cells.clone()]);
+            let mut join = |faces: &Packed, across: &[bool]| {
+                let ends = here.iter().zip(across).zip(faces.read(cells.clone(), &mut room));
                 is_sound &= ends.fold(true, |all, ((&here, &across), &face)| all & ((face == 0.0) | (here & across)));
             };
             for (faces, side) in [&self.east, &self.south].into_iter().zip(&sides) {
@@ -129,8 +130,7 @@ impl Tile {
             MISFIT,
         )?;
         for layer in 0..self.layers {
-            let (roles, east, south) =
-                (&self.roles[self.layer(layer)], &self.east[self.layer(layer)], &self.south[self.layer(layer)]);
+            let (first, roles) = (self.layer(layer).start, &self.roles[self.layer(layer)]);
             let Some(WaterTable { bottom, thickness, half_x, half_y, wall_east, wall_south, pores, .. }) =
                 self.table(layer)
             else {
@@ -140,16 +140,20 @@ impl Tile {
             let is_whole = [bottom, thickness, half_x, half_y].iter().all(|it| it.len() == count)
                 && [wall_east, wall_south].iter().all(|it| [0, count].contains(&it.len()))
                 && pores.len() == if is_transient { count } else { 0 };
-            let is_physical = all(bottom, |it| it < f64::INFINITY)
-                && [thickness, half_x, half_y].iter().all(|it| all(it, |it| is_amount(it) & (it > 0.0)))
+            let is_physical = bottom.all(|it| it < f64::INFINITY)
+                && [thickness, half_x, half_y].iter().all(|it| it.all(|it| is_amount(it) & (it > 0.0)))
                 && [wall_east, wall_south, pores].iter().all(|it| all(it, is_amount));
             ensure(is_whole && is_physical, MISFIT)?;
-            let bottom = &**bottom;
+            let bottom = &*bottom.whole();
+            let has_table_beside = |column: usize| {
+                let sides = beside[column].into_iter().zip([&self.south, &self.east, &self.east, &self.south]);
+                sides.filter(|it| it.0 != NO_COLUMN).any(|(other, faces)| {
+                    bottom[other as usize].is_finite() && faces.at(first + column.min(other as usize)) != 0.0
+                })
+            };
             let fits = |(column, &role): (usize, &u8)| {
-                let sides = beside[column].into_iter().zip([south, east, east, south]).filter(|it| it.0 != NO_COLUMN);
-                let mut open = sides.filter(|&(other, faces)| faces[column.min(other as usize)] != 0.0);
                 (role < Role::Linear as u8 || bottom[column].is_finite() == (role == Role::Convertible as u8))
-                    && (role != Role::Linear as u8 || open.all(|(other, _)| !bottom[other as usize].is_finite()))
+                    && (role != Role::Linear as u8 || !has_table_beside(column))
             };
             ensure(roles.iter().enumerate().all(fits), MISFIT)?;
         }
@@ -187,7 +191,7 @@ impl Tile {
                 .all(|&cell| self.table(cell as usize / self.columns.len()).is_some());
         ensure(are_placed, "a boundary is not in a cell that can have it")?;
         let are_physical = held.iter().all(|it| it.weight.is_normal() && it.head.is_finite())
-            && all(&leaks.floor, |floor| floor == f64::NEG_INFINITY)
+            && leaks.floor.all(|floor| floor == f64::NEG_INFINITY)
             && leaks
                 .iter()
                 .chain(boundaries.iter())

@@ -8,13 +8,31 @@ use bytemuck::Pod;
 use freewheel_numerics::Slab;
 
 use super::{Boundaries, Role, Stores, Tile, WaterTable};
+use crate::Packed;
 
 const GROUP: usize = 64;
 
 /// One way through the arrays, which serves both to write a difference and to read one. Each call turns an array of the tile that
 /// is known into the other tile's, and only the writer looks at what is `wanted`.
 pub(super) trait Coder {
-    fn array<T: Pod + Send>(&mut self, known: &mut Slab<T>, wanted: &Slab<T>) -> Option<()>;
+    /// Whether the next array differs. Only the writer asks whether it is the same.
+    fn differs(&mut self, is_same: impl FnOnce() -> bool) -> Option<bool>;
+
+    fn change<T: Pod + Send>(&mut self, known: &[T], wanted: &[T]) -> Option<Vec<T>>;
+
+    fn array<T: Pod + Send>(&mut self, known: &mut Slab<T>, wanted: &Slab<T>) -> Option<()> {
+        if self.differs(|| std::ptr::eq(&**known, &**wanted) || known.bytes() == wanted.bytes())? {
+            *known = self.change(known, wanted)?.into();
+        }
+        Some(())
+    }
+
+    fn packed(&mut self, known: &mut Packed, wanted: &Packed) -> Option<()> {
+        if self.differs(|| known == wanted)? {
+            *known = self.change(&known.whole(), &wanted.whole())?.into();
+        }
+        Some(())
+    }
 
     /// Returns each record's former place, which is past the end for a new one. With no places, all stay where they were.
     fn cells(&mut self, known: &mut Slab<u32>, wanted: &Slab<u32>) -> Option<Option<Vec<u32>>> {
@@ -45,14 +63,6 @@ fn unmatched(known: &[u32], wanted: &[u32]) -> (Vec<u32>, Vec<u32>) {
     (gone, new)
 }
 
-/// Moves a list's field to its records' new [places](Coder::cells).
-pub(super) fn follow<T: Pod + Send>(field: &mut Slab<T>, places: Option<&[u32]>) {
-    if let Some(places) = places {
-        let former = &**field;
-        *field = places.iter().map(|&place| former.get(place as usize).copied().unwrap_or(T::zeroed())).collect();
-    }
-}
-
 #[inline(always)]
 fn bits<T: Pod>(number: T) -> u64 {
     let mut bytes = [0; 8];
@@ -61,12 +71,13 @@ fn bits<T: Pod>(number: T) -> u64 {
 }
 
 impl Coder for Vec<u8> {
-    fn array<T: Pod + Send>(&mut self, known: &mut Slab<T>, wanted: &Slab<T>) -> Option<()> {
-        let is_same = std::ptr::eq(&**known, &**wanted) || known.bytes() == wanted.bytes();
-        self.push(u8::from(!is_same));
-        if is_same {
-            return Some(());
-        }
+    fn differs(&mut self, is_same: impl FnOnce() -> bool) -> Option<bool> {
+        let differs = !is_same();
+        self.push(differs.into());
+        Some(differs)
+    }
+
+    fn change<T: Pod + Send>(&mut self, known: &[T], wanted: &[T]) -> Option<Vec<T>> {
         self.extend((wanted.len() as u32).to_le_bytes());
         for (first, group) in (0..).step_by(GROUP).zip(wanted.chunks(GROUP)) {
             let mut changes = [0; GROUP];
@@ -87,16 +98,16 @@ impl Coder for Vec<u8> {
                 self.truncate(self.len() - 8 + width);
             }
         }
-        *known = wanted.clone();
-        Some(())
+        Some(wanted.to_vec())
     }
 }
 
 impl Coder for &[u8] {
-    fn array<T: Pod + Send>(&mut self, known: &mut Slab<T>, _: &Slab<T>) -> Option<()> {
-        if *self.split_off_first()? == 0 {
-            return Some(());
-        }
+    fn differs(&mut self, _: impl FnOnce() -> bool) -> Option<bool> {
+        Some(*self.split_off_first()? != 0)
+    }
+
+    fn change<T: Pod + Send>(&mut self, known: &[T], _: &[T]) -> Option<Vec<T>> {
         let length = take(self, 4)? as usize;
         (length.div_ceil(GROUP) <= self.len()).then_some(())?;
         let mut numbers = known[..length.min(known.len())].to_vec();
@@ -114,8 +125,7 @@ impl Coder for &[u8] {
                 mask &= mask - 1;
             }
         }
-        *known = numbers.into();
-        Some(())
+        Some(numbers)
     }
 }
 
@@ -142,6 +152,17 @@ impl Tile {
         (bytes.is_empty() && self.has_cells_of(&other)).then_some(other)
     }
 
+    /// The same equations, with another tile's numbers wherever they read none. Up to format 11 a tile had halves under upstream
+    /// weighting too.
+    pub fn with_unread_numbers_of(mut self, other: &Self) -> Self {
+        if self.is_upstream && self.has_cells_of(other) {
+            for (table, other) in self.tables.iter_mut().zip(&other.tables) {
+                (table.half_x, table.half_y) = (other.half_x.clone(), other.half_y.clone());
+            }
+        }
+        self
+    }
+
     fn has_cells_of(&self, other: &Self) -> bool {
         let place = |role: &u8| (*role).min(Role::Fixed as u8);
         let pairs = self.roles.iter().zip(&*other.roles);
@@ -154,19 +175,19 @@ impl Tile {
 
     fn follow(&mut self, wanted: &Self, coder: &mut impl Coder) -> Option<()> {
         coder.array(&mut self.roles, &wanted.roles)?;
-        coder.array(&mut self.east, &wanted.east)?;
-        coder.array(&mut self.south, &wanted.south)?;
-        coder.array(&mut self.below, &wanted.below)?;
+        coder.packed(&mut self.east, &wanted.east)?;
+        coder.packed(&mut self.south, &wanted.south)?;
+        coder.packed(&mut self.below, &wanted.below)?;
         for (table, wanted) in self.tables.iter_mut().zip(&wanted.tables) {
             let WaterTable { layer: _, bottom, thickness, half_x, half_y, wall_east, wall_south, pores } = table;
             let is_isotropic = half_x == half_y;
-            coder.array(bottom, &wanted.bottom)?;
-            coder.array(thickness, &wanted.thickness)?;
-            coder.array(half_x, &wanted.half_x)?;
+            coder.packed(bottom, &wanted.bottom)?;
+            coder.packed(thickness, &wanted.thickness)?;
+            coder.packed(half_x, &wanted.half_x)?;
             if is_isotropic {
                 half_y.clone_from(half_x);
             }
-            coder.array(half_y, &wanted.half_y)?;
+            coder.packed(half_y, &wanted.half_y)?;
             coder.array(wall_east, &wanted.wall_east)?;
             coder.array(wall_south, &wanted.wall_south)?;
             coder.array(pores, &wanted.pores)?;
@@ -175,18 +196,16 @@ impl Tile {
         self.leaks.follow(&wanted.leaks, coder)?;
         // A drain's floor is its stage, and would otherwise be stored twice. No floor is NaN.
         let mark = |list: &Boundaries| Boundaries {
-            floor: list
-                .floor
-                .iter()
-                .zip(&*list.stage)
+            floor: (list.floor.whole().iter().zip(&*list.stage.whole()))
                 .map(|(&it, &stage)| if bits(it) == bits(stage) { f64::NAN } else { it })
                 .collect(),
             ..list.clone()
         };
         let mut marked = mark(&self.boundaries);
         marked.follow(&mark(&wanted.boundaries), coder)?;
-        let floors = marked.floor.iter().zip(&*marked.stage).map(|(&it, &stage)| if it.is_nan() { stage } else { it });
-        let floor = Some(Slab::from_iter(floors)).filter(|floor| floor.bytes() != self.boundaries.floor.bytes());
+        let floors =
+            marked.floor.iter().zip(marked.stage.iter()).map(|(it, stage)| if it.is_nan() { stage } else { it });
+        let floor = Some(Packed::from_iter(floors)).filter(|floor| *floor != self.boundaries.floor);
         self.boundaries = Boundaries { floor: floor.unwrap_or_else(|| self.boundaries.floor.clone()), ..marked };
         self.evapotranspiration.follow(&wanted.evapotranspiration, coder)?;
         self.supports.follow(&wanted.supports, coder)?;

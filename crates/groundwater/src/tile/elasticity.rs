@@ -80,7 +80,7 @@ impl Tile {
                     let (mut parts, mut whole) = resistances(pair.map(|it| thicknesses[it]));
                     let mut by_ground = (heads[first + own] - heads[first + next]) / whole;
                     if let Some(table) = table {
-                        let extent = |it: usize| Extent { bottom: table.bottom[it], thickness: thicknesses[it] };
+                        let extent = |it: usize| Extent { bottom: table.bottom.at(it), thickness: thicknesses[it] };
                         let sides = pair.map(|it| Side::new(extent(it), heads[first + it]));
                         if self.is_upstream {
                             by_ground = laws::upstream(1.0 / whole, sides).rate;

@@ -57,8 +57,8 @@ impl Tile {
     pub fn extent(&self, cell: usize) -> Extent {
         let [layer, column] = self.locate(cell);
         self.table(layer).map_or(Extent { bottom: f64::NEG_INFINITY, thickness: 1.0 }, |table| Extent {
-            bottom: table.bottom[column],
-            thickness: table.thickness[column],
+            bottom: table.bottom.at(column),
+            thickness: table.thickness.at(column),
         })
     }
 
@@ -74,7 +74,7 @@ impl Tile {
             for (axis, flows) in flows[..2].iter_mut().enumerate() {
                 self.side_flows(layer, axis, &beside, heads, &mut flows[cells.clone()]);
             }
-            let (below, roles) = (&self.below[cells.clone()], &self.roles[cells.clone()]);
+            let (below, roles) = (self.below.part(cells.clone()), &self.roles[cells.clone()]);
             for (column, flow) in flows[2][cells].iter_mut().enumerate() {
                 *flow = laws::either(below[column] != 0.0, below[column] * (heads[column] - beneath[column]), 0.0);
                 beneath[column] = laws::either(roles[column] != Role::Inactive as u8, heads[column], beneath[column]);
@@ -86,14 +86,14 @@ impl Tile {
 
     /// Those of one layer, by column.
     fn side_flows(&self, layer: usize, axis: usize, beside: &[[u32; 4]], heads: &[f64], flows: &mut [f64]) {
-        let conductances = &[&self.south, &self.east][axis][self.layer(layer)];
+        let conductances = &*[&self.south, &self.east][axis].part(self.layer(layer));
         let open = (0..flows.len()).filter(|&column| conductances[column] != 0.0);
         let open = open.map(|column| [column, beside[column][3 - axis] as usize]);
         let Some(table) = self.table(layer) else {
             return open.for_each(|[own, next]| flows[own] = conductances[own] * (heads[own] - heads[next]));
         };
-        let (halves, walls) = [(&*table.half_y, &*table.wall_south), (&*table.half_x, &*table.wall_east)][axis];
-        let (bottom, thickness) = (&*table.bottom, &*table.thickness);
+        let (halves, walls) = [(&table.half_y, &*table.wall_south), (&table.half_x, &*table.wall_east)][axis];
+        let [bottom, thickness, halves] = [&table.bottom, &table.thickness, halves].map(|it| it.whole());
         for pair @ [own, _] in open {
             let sides = pair.map(|at| Side::new(Extent { bottom: bottom[at], thickness: thickness[at] }, heads[at]));
             flows[own] = if sides.iter().all(|side| side.extent.bottom == f64::NEG_INFINITY) {

@@ -1,8 +1,9 @@
 //! A tile's stored form: its arrays one after another, which are used where they lie.
 
-use freewheel_numerics::{ArrayReader, ArrayWriter, Slab};
+use freewheel_numerics::{ArrayReader, ArrayWriter};
 
 use super::{Boundaries, Columns, Evapotranspirations, FixedFaces, HeldCells, Stores, Supports, Tile, WaterTable};
+use crate::Packed;
 
 impl Tile {
     /// What is stored besides its arrays: its first row, its formulation, and the layers of its water tables.
@@ -15,9 +16,15 @@ impl Tile {
     pub fn write<'a>(&'a self, header: &'a [u32], to: &mut ArrayWriter<'a>) {
         let Self { columns, roles, east, south, below, tables, storage, .. } = self;
         to.push(header).push(&columns.starts).push(&columns.x).push(&columns.first_points);
-        to.push(roles).push(east).push(south).push(below);
+        to.push(roles);
+        [east, south, below].into_iter().for_each(|faces| faces.write(to));
         for WaterTable { bottom, thickness, half_x, half_y, wall_east, wall_south, pores, .. } in tables {
-            to.push(bottom).push(thickness).push(half_x).push(if half_y == half_x { &[] } else { half_y });
+            [bottom, thickness, half_x].into_iter().for_each(|numbers| numbers.write(to));
+            if half_y == half_x {
+                to.push::<f64>(&[]);
+            } else {
+                half_y.write(to);
+            }
             to.push(wall_east).push(wall_south).push(pores);
         }
         self.held.write(to);
@@ -35,10 +42,11 @@ impl Tile {
         let header = from.take::<u32>()?;
         let &[first_row, is_upstream @ (0 | 1), ref layers @ ..] = &*header else { return None };
         let columns = Columns { first_row, starts: from.take()?, x: from.take()?, first_points: from.take()? };
-        let (roles, east, south, below) = (from.take::<u8>()?, from.take()?, from.take()?, from.take()?);
+        let (roles, east, south, below) =
+            (from.take::<u8>()?, Packed::take(from)?, Packed::take(from)?, Packed::take(from)?);
         let table = |&layer: &u32| {
-            let (bottom, thickness, half_x, half_y): (_, _, Slab<f64>, Slab<f64>) =
-                (from.take()?, from.take()?, from.take()?, from.take()?);
+            let [bottom, thickness, half_x, half_y] =
+                [Packed::take(from)?, Packed::take(from)?, Packed::take(from)?, Packed::take(from)?];
             (half_y != half_x).then_some(())?;
             let half_y = if half_y.is_empty() { half_x.clone() } else { half_y };
             let (layer, wall_east, wall_south, pores) = (layer as usize, from.take()?, from.take()?, from.take()?);

@@ -1,9 +1,83 @@
 //! What only some cells have. A list is one array for each field, in order of cell, and a cell may come any number of times.
 
+use bytemuck::Pod;
 use freewheel_numerics::{ArrayReader, ArrayWriter, Slab};
 
-use super::difference::{Coder, follow};
-use crate::terms::{Beyond, Extent, Term};
+use super::difference::Coder;
+use crate::{
+    Packed,
+    terms::{Beyond, Extent, Term},
+};
+
+/// A type that a list has a field of.
+pub trait Number {
+    type Array;
+}
+
+impl Number for f64 {
+    type Array = Packed;
+}
+
+impl Number for u16 {
+    type Array = Slab<u16>;
+}
+
+impl Number for u8 {
+    type Array = Slab<u8>;
+}
+
+/// The array of one of a list's fields.
+trait Field<T: Default>: FromIterator<T> {
+    fn value(&self, at: usize) -> Option<T>;
+    fn store<'a>(&'a self, to: &mut ArrayWriter<'a>);
+    fn open(from: &mut ArrayReader) -> Option<Self>;
+    fn code(&mut self, wanted: &Self, coder: &mut impl Coder) -> Option<()>;
+
+    /// Moves it to its records' new [places](Coder::cells).
+    fn rearrange(&mut self, places: Option<&[u32]>) {
+        if let Some(places) = places {
+            *self = places.iter().map(|&place| self.value(place as usize).unwrap_or_default()).collect();
+        }
+    }
+}
+
+impl<T: Pod + Send + Default> Field<T> for Slab<T> {
+    #[inline(always)]
+    fn value(&self, at: usize) -> Option<T> {
+        self.get(at).copied()
+    }
+
+    fn store<'a>(&'a self, to: &mut ArrayWriter<'a>) {
+        to.push(self);
+    }
+
+    fn open(from: &mut ArrayReader) -> Option<Self> {
+        from.take()
+    }
+
+    fn code(&mut self, wanted: &Self, coder: &mut impl Coder) -> Option<()> {
+        coder.array(self, wanted)
+    }
+}
+
+impl Field<f64> for Packed {
+    #[inline(always)]
+    fn value(&self, at: usize) -> Option<f64> {
+        self.get(at)
+    }
+
+    fn store<'a>(&'a self, to: &mut ArrayWriter<'a>) {
+        self.write(to);
+    }
+
+    fn open(from: &mut ArrayReader) -> Option<Self> {
+        Self::take(from)
+    }
+
+    fn code(&mut self, wanted: &Self, coder: &mut impl Coder) -> Option<()> {
+        coder.packed(self, wanted)
+    }
+}
 
 /// Declares a record, and the list of such records.
 macro_rules! list {
@@ -19,26 +93,26 @@ macro_rules! list {
         #[derive(Clone, Debug, Default, PartialEq)]
         pub struct $List {
             pub cell: Slab<u32>,
-            $(pub $field: Slab<$Type>),+
+            $(pub $field: <$Type as Number>::Array),+
         }
 
         impl $List {
             #[inline(always)]
             pub fn get(&self, at: usize) -> $Record {
-                $Record { cell: self.cell[at], $($field: self.$field[at]),+ }
+                $Record { cell: self.cell[at], $($field: self.$field.value(at).unwrap_or_default()),+ }
             }
 
             pub fn iter(&self) -> impl Iterator<Item = $Record> {
-                let (cell, $($field),+) = (&*self.cell, $(&*self.$field),+);
-                (0..cell.len()).map(move |at| $Record { cell: cell[at], $($field: $field[at]),+ })
+                (0..self.cell.len()).map(#[inline(always)] |at| self.get(at))
             }
 
             pub fn write<'a>(&'a self, to: &mut ArrayWriter<'a>) {
-                to.push(&self.cell)$(.push(&self.$field))+;
+                to.push(&self.cell);
+                $(self.$field.store(to);)+
             }
 
             pub fn read(from: &mut ArrayReader) -> Option<Self> {
-                let list = Self { cell: from.take()?, $($field: from.take()?),+ };
+                let list = Self { cell: from.take()?, $($field: Field::open(from)?),+ };
                 list.is_whole().then_some(list)
             }
 
@@ -49,8 +123,8 @@ macro_rules! list {
             #[allow(dead_code, reason = "a forcing has its withdrawals whole")]
             pub(super) fn follow(&mut self, wanted: &Self, coder: &mut impl Coder) -> Option<()> {
                 let places = coder.cells(&mut self.cell, &wanted.cell)?;
-                $(follow(&mut self.$field, places.as_deref());
-                coder.array(&mut self.$field, &wanted.$field)?;)+
+                $(self.$field.rearrange(places.as_deref());
+                self.$field.code(&wanted.$field, coder)?;)+
                 self.is_whole().then_some(())
             }
         }

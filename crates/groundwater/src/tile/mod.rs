@@ -1,7 +1,8 @@
 //! A block of a layered aquifer: named arrays over its window, which holds its own cells, its overlap and a halo.
 //!
 //! A *column* is a place with an active cell. Columns are numbered row by row, and the cell in a layer of one is
-//! `layer * columns + column`. So each layer is one run of every array, and kernels take their lanes across places.
+//! `layer * columns + column`. So each layer is one run of every array, and kernels take their lanes across places. The large
+//! arrays are [`Packed`], so a layer takes next to nothing where it is absent.
 //!
 //! A cell's equation is `losses(h) + withdrawals(h) = b`. The tile has what the losses need. The right-hand side `b` and the
 //! [`Withdrawals`] are the *forcing*, which changes from job to job. [`Rows`] is the plain reading of all this, one cell at
@@ -32,7 +33,7 @@ pub use lists::*;
 pub use rows::{Equation, Rows};
 
 use crate::{
-    Exchange, Reservoir,
+    Exchange, Packed, Reservoir,
     terms::{Extent, Term},
 };
 
@@ -45,9 +46,9 @@ pub struct Tile {
     pub roles: Slab<u8>,
     /// Each cell's conductance to the next along x, to the next along y, and to the nearest active cell beneath, with both wet
     /// through. It is 0 unless both heads are free, and one of the two has an equation here.
-    pub east: Slab<f64>,
-    pub south: Slab<f64>,
-    pub below: Slab<f64>,
+    pub east: Packed,
+    pub south: Packed,
+    pub below: Packed,
     /// One for each layer with a convertible cell, from the top down.
     pub tables: Vec<WaterTable>,
     /// Whether a side of a convertible cell is as wet as the cell with the higher head. If not, the wet parts conduct in series.
@@ -90,12 +91,13 @@ pub enum Role {
 pub struct WaterTable {
     pub layer: usize,
     /// −∞ unless the cell is convertible.
-    pub bottom: Slab<f64>,
+    pub bottom: Packed,
     /// This and the next two are positive, and are 1 where they do not matter.
-    pub thickness: Slab<f64>,
-    /// The resistance from the middle of a cell to a side, along x and along y, for a unit of wet thickness.
-    pub half_x: Slab<f64>,
-    pub half_y: Slab<f64>,
+    pub thickness: Packed,
+    /// The resistance from the middle of a cell to a side, along x and along y, for a unit of wet thickness. Upstream
+    /// weighting reads neither.
+    pub half_x: Packed,
+    pub half_y: Packed,
     /// Likewise that of a barrier in the side to the east, and to the south. Each is empty if it would be all 0.
     pub wall_east: Slab<f64>,
     pub wall_south: Slab<f64>,
@@ -136,7 +138,7 @@ impl Role {
 impl WaterTable {
     #[inline(always)]
     pub fn extent(&self, column: usize) -> Extent {
-        Extent::new(self.bottom[column], self.thickness[column])
+        Extent::new(self.bottom.at(column), self.thickness.at(column))
     }
 }
 
@@ -145,7 +147,7 @@ impl Stores {
     #[inline(always)]
     fn term(&self, cell: usize, table: Option<&WaterTable>, column: usize) -> Term {
         let (elastic, datum) = (self.elastic[cell], self.datum[cell]);
-        match table.filter(|table| table.bottom[column] > f64::NEG_INFINITY) {
+        match table.filter(|table| table.bottom.at(column) > f64::NEG_INFINITY) {
             Some(table) => {
                 Term::Store { extent: table.extent(column), elastic, pores: table.pores[column], past: datum }
             }

@@ -4,7 +4,10 @@
 use std::ops::Range;
 
 use super::{NO_COLUMN, Role, Tile, WaterTable, Withdrawals};
-use crate::terms::{Beyond, Extent, Term};
+use crate::{
+    Packed,
+    terms::{Beyond, Extent, Term},
+};
 
 /// A cell's row of the matrix, with everything wet and switched on. Its entries come in the order north, west, above,
 /// itself, below, east and south, without those that are 0.
@@ -46,7 +49,7 @@ pub struct Rows<'a> {
     withdrawals: &'a Withdrawals,
     beside: &'a [[u32; 4]],
     roles: &'a [u8],
-    faces: [&'a [f64]; 3],
+    faces: [&'a Packed; 3],
     /// The cells of each list.
     listed: [&'a [u32]; 7],
     /// For each layer, its water table and where each list was last read.
@@ -95,26 +98,27 @@ impl<'a> Rows<'a> {
         let is_active = |cell: &usize| self.roles[*cell] != Role::Inactive as u8;
         let above = (0..layer).rev().map(|layer| layer * count + column).find(is_active);
         for (face, other, conductances) in [(0, side(0), south), (1, side(1), east), (2, above, below)] {
-            other.into_iter().for_each(|other| row.push(face, other, -conductances[other]));
+            other.into_iter().for_each(|other| row.push(face, other, -conductances.at(other)));
         }
         row.own = row.length;
         row.push(3, cell, 1.0);
         let beneath = (layer + 1..tile.layers).map(|layer| layer * count + column).find(is_active);
         for (face, other, conductances) in [(4, beneath, below), (5, side(2), east), (6, side(3), south)] {
-            other.into_iter().for_each(|other| row.push(face, other, -conductances[cell]));
+            other.into_iter().for_each(|other| row.push(face, other, -conductances.at(cell)));
         }
         row.entries[row.own] = 0.0;
         let mut diagonal = row.entries().iter().fold(0.0, |sum, entry| sum - entry);
         let role = Role::ALL[usize::from(self.roles[cell])];
         if role.has_terms() {
-            self.find(FIXED_FACES, layer, cell).for_each(|at| diagonal += tile.fixed_faces.conductance[at]);
+            self.find(FIXED_FACES, layer, cell).for_each(|at| diagonal += tile.fixed_faces.conductance.at(at));
             let ramps = &tile.evapotranspiration;
-            self.find(EVAPOTRANSPIRATION, layer, cell).for_each(|at| diagonal += ramps.rate[at] / ramps.depth[at]);
-            self.find(BOUNDARIES, layer, cell).for_each(|at| diagonal += tile.boundaries.conductance[at]);
+            self.find(EVAPOTRANSPIRATION, layer, cell)
+                .for_each(|at| diagonal += ramps.rate.at(at) / ramps.depth.at(at));
+            self.find(BOUNDARIES, layer, cell).for_each(|at| diagonal += tile.boundaries.conductance.at(at));
         } else if role == Role::Linear {
-            self.find(LEAKS, layer, cell).for_each(|at| diagonal += tile.leaks.conductance[at]);
+            self.find(LEAKS, layer, cell).for_each(|at| diagonal += tile.leaks.conductance.at(at));
         } else {
-            self.find(HELD, layer, cell).for_each(|at| diagonal += tile.held.weight[at]);
+            self.find(HELD, layer, cell).for_each(|at| diagonal += tile.held.weight.at(at));
         }
         if let Some(stores) = tile.storage.as_ref().filter(|_| role.is_free()) {
             let table = self.layers[layer].0.filter(|_| role == Role::Convertible);
@@ -150,9 +154,9 @@ impl<'a> Rows<'a> {
             } else {
                 let is_along_x = matches!(row.faces[entry], 1 | 5);
                 let (halves, walls) =
-                    if is_along_x { (&*table.half_x, &*table.wall_east) } else { (&*table.half_y, &*table.wall_south) };
+                    if is_along_x { (&table.half_x, &*table.wall_east) } else { (&table.half_y, &*table.wall_south) };
                 let wall = walls.get(column.min(other)).copied().unwrap_or(0.0);
-                Term::Face { beyond, extent, near: halves[column], far: halves[other], wall }
+                Term::Face { beyond, extent, near: halves.at(column), far: halves.at(other), wall }
             });
         }
         fixed_faces.for_each(|at| visit(tile.fixed_faces.get(at).term(tile.is_upstream)));

@@ -138,7 +138,9 @@ impl<'a> Sheets<'a> {
             let table = tile.table(layer);
             for (column, cell) in tile.layer(layer).enumerate().filter(|&(_, cell)| !heads[cell].is_nan()) {
                 surfaces[column] = cell;
-                if table.is_some_and(|it| heads[cell] <= it.bottom[column] + laws::LEAST_WET * it.thickness[column]) {
+                if table
+                    .is_some_and(|it| heads[cell] <= it.bottom.at(column) + laws::LEAST_WET * it.thickness.at(column))
+                {
                     self.list(Variable::Dry, 0, [layer, column], 1.0);
                 } else {
                     levels[column] = heads[cell];

@@ -147,29 +147,30 @@ impl<'a> IslandSearch<'a> {
     /// Each own cell's label, unless its head is fixed, and each label's piece, unless that is anchored.
     fn label(&self, beside: &[[u32; 4]]) -> (Vec<u32>, Vec<Option<usize>>) {
         let (tile, count, own_rows) = (self.tile, beside.len(), self.patch.within[0]);
-        let (roles, [east, south, below]) = (&*tile.roles, [&*tile.east, &*tile.south, &*tile.below]);
+        let roles = &*tile.roles;
         let own =
             Vec::from_iter(tile.columns.first_points.iter().enumerate().filter(|it| *it.1 < own_rows).map(|it| it.0));
         let (mut labels, mut forest, mut anchored) = (vec![NO_LABEL; tile.cells()], Forest::new(0), Vec::new());
         // For each column, the label that leads down into its next active cell.
         let (mut above, mut last) = (vec![NO_LABEL; count], [NO_LABEL; 3]);
         for first in (0..tile.layers).map(|layer| layer * count) {
+            let [east, south, below] = [&tile.east, &tile.south, &tile.below].map(|it| it.part(first..first + count));
             for &column in own.iter().filter(|&&column| roles[first + column] > Role::Fixed as u8) {
                 let (cell, [north, west, ..]) = (first + column, beside[column]);
                 let across = |other: u32, faces: &[f64]| match first + other as usize {
-                    cell if other != NO_COLUMN && faces[cell] != 0.0 => labels[cell],
+                    cell if other != NO_COLUMN && faces[other as usize] != 0.0 => labels[cell],
                     _ => NO_LABEL,
                 };
                 let label =
-                    Some(across(west, east)).filter(|&it| it != NO_LABEL).unwrap_or_else(|| forest.add() as u32);
-                let touching = [label, across(north, south), above[column]];
+                    Some(across(west, &east)).filter(|&it| it != NO_LABEL).unwrap_or_else(|| forest.add() as u32);
+                let touching = [label, across(north, &south), above[column]];
                 if std::mem::replace(&mut last, touching) != touching {
                     touching[1..]
                         .iter()
                         .filter(|&&it| it != NO_LABEL)
                         .for_each(|&it| forest.join(label as usize, it as usize));
                 }
-                (labels[cell], above[column]) = (label, if below[cell] != 0.0 { label } else { NO_LABEL });
+                (labels[cell], above[column]) = (label, if below[column] != 0.0 { label } else { NO_LABEL });
                 anchored.extend((self.are_moored[cell] && anchored.last() != Some(&label)).then_some(label));
             }
         }

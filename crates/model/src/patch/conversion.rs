@@ -245,7 +245,7 @@ impl Draft {
     fn finish(self) -> (Tile, Withdrawals) {
         let table = |(layer, table): (usize, Option<Table>)| {
             let Table { extents, halves, walls, pores } = table?;
-            let [half_x, half_y] = halves.map(Slab::from);
+            let [half_x, half_y] = halves.map(Into::into);
             let [wall_east, wall_south] =
                 walls.map(|walls| if walls.iter().all(|&wall| wall == 0.0) { Slab::default() } else { walls.into() });
             let bottom = extents.iter().map(|extent| extent.bottom).collect();
@@ -253,7 +253,7 @@ impl Draft {
             let pores = if self.stores.is_some() { pores.into() } else { Slab::default() };
             Some(WaterTable { layer, bottom, thickness, half_x, half_y, wall_east, wall_south, pores })
         };
-        let [east, south, below] = self.faces.map(Slab::from);
+        let [east, south, below] = self.faces.map(Into::into);
         let tile = Tile {
             columns: self.columns,
             layers: self.tables.len(),

@@ -23,7 +23,8 @@ impl Variation {
     /// left to the forcing. `None` if nothing else differs.
     pub fn between(stored: &Patch, wanted: &Patch, pace: f64) -> Option<Self> {
         let (tile, _) = wanted.stored_tile().expect("only a tile is assembled");
-        let known = stored.stored_tile().map(|(known, _)| known);
+        let known = stored.stored_tile().map(|(known, _)| &**known);
+        let tile = &known.into_iter().fold(Tile::clone(tile), Tile::with_unread_numbers_of);
         if pace == 1.0 && known == Some(tile) && stored.remedy == wanted.remedy {
             return None;
         }
@@ -96,17 +97,13 @@ impl Patch {
     }
 
     /// All of a tile that a set-up depends on. Terms are left out, since the methods that keep their set-up take those as they go.
-    fn parts_of_matrix(&self) -> Vec<&Bytes> {
+    fn parts_of_matrix(&self) -> Vec<Bytes> {
         let Some((tile, _)) = self.stored_tile() else { return Vec::new() };
         let Tile { east, south, below, held, leaks, storage, roles, .. } = &**tile;
         let stores = storage.iter().map(|stores| stores.elastic.bytes());
         let pins = self.remedy.iter().map(|it| it.pins.bytes()).filter(|pins| self.terms.is_none() && !pins.is_empty());
-        let numbers = [east, south, below, &held.weight, &leaks.conductance].map(|it| it.bytes());
-        numbers
-            .into_iter()
-            .chain([roles.bytes(), held.cell.bytes(), leaks.cell.bytes()])
-            .chain(stores)
-            .chain(pins)
-            .collect()
+        let numbers = [east, south, below, &held.weight, &leaks.conductance].map(|it| it.to_slab().bytes().clone());
+        let others = [roles.bytes(), held.cell.bytes(), leaks.cell.bytes()].into_iter().chain(stores).chain(pins);
+        numbers.into_iter().chain(others.cloned()).collect()
     }
 }

@@ -10,7 +10,10 @@ use super::{
     losses::Ledger,
     selection::{Run, Selection},
 };
-use crate::tile::{Role, Tile, Withdrawals};
+use crate::{
+    Packed,
+    tile::{Role, Tile, Withdrawals},
+};
 
 const ROWS_IN_A_BAND: u32 = 16;
 const INACTIVE: u8 = Role::Inactive as u8;
@@ -98,25 +101,22 @@ impl<'a> Band<'a> {
     }
 
     fn leave(&mut self, layer: usize) {
-        let cells = self.tile.layer(layer).start + self.columns.start..;
-        descend(&self.tile.roles[cells.clone()], &self.tile.below[cells], &mut self.points, &mut self.upward);
+        let first = self.tile.layer(layer).start;
+        let cells = first + self.columns.start..first + self.columns.end;
+        descend(&self.tile.roles[cells.clone()], &self.tile.below.part(cells), &mut self.points, &mut self.upward);
     }
 
     fn gather(&self, cells: &Selection, rhs: &[f64], own: &[f64], batch: &mut Balances) {
         let (tile, layer, first) = (self.tile, self.tile.layer(cells.layer), self.columns.start);
-        let [east, south, below] = [&tile.east, &tile.south, &tile.below].map(|faces| (0, &faces[layer.clone()]));
-        let next = cells.runs.last().map_or(0, |(run, _)| run.columns.end);
-        let faces = [
-            (south, Some(0)),
-            (east, Some(1)),
-            ((first, &*self.upward), None),
-            (below, None),
-            (east, None),
-            (south, None),
-        ];
-        for (entry, (conductances, side)) in [0, 1, 2, 4, 5, 6].into_iter().zip(faces) {
-            cells.copy(conductances, side, 0.0, &mut batch.entries[entry]);
+        let [east, south, below] = [&tile.east, &tile.south, &tile.below].map(|faces| (layer.start, faces));
+        let next = layer.start + cells.runs.last().map_or(0, |(run, _)| run.columns.end);
+        let next = [east, south, below].map(|(_, faces)| faces.memory_of(&(next..next + 2 * BATCH)));
+        for (entry, faces, side) in
+            [(0, south, Some(0)), (1, east, Some(1)), (4, below, None), (5, east, None), (6, south, None)]
+        {
+            cells.unpack(faces, side, 0.0, &mut batch.entries[entry]);
         }
+        cells.copy((first, &self.upward), None, 0.0, &mut batch.entries[ABOVE]);
         for (entry, side) in [(0, Some(0)), (1, Some(1)), (OWN, None), (5, Some(2)), (6, Some(3))] {
             cells.copy((first, &self.heads), side, 0.0, &mut batch.heads[entry]);
         }
@@ -129,7 +129,7 @@ impl<'a> Band<'a> {
         let head = |point: u32| own.get(point as usize).copied().unwrap_or(0.0);
         // A line has eight cells. It fetches a little faster than it reads, since it passes over the overlap.
         for (line, points) in batch.points[..batch.len].chunks(6).enumerate() {
-            [east, south, below].iter().for_each(|(_, faces)| prefetch(faces.as_ptr().wrapping_add(next + 8 * line)));
+            next.iter().for_each(|faces| prefetch(faces.as_ptr().wrapping_add(64 * line)));
             for (at, &point) in (6 * line..).zip(points) {
                 (batch.heads[ABOVE][at], batch.heads[OWN + 1][at]) = (head(point.wrapping_sub(1)), head(point + 1));
                 batch.rhs[at] = rhs[point as usize];
@@ -161,8 +161,8 @@ fn as_entries(entries: &mut [Batched<f64>; 7], heads: &mut [Batched<f64>; 7]) {
 
 fn add_to_diagonals(tile: &Tile, cells: &Selection, diagonals: &mut Batched<f64>) {
     let ramps = &tile.evapotranspiration;
-    let mut add = |listed: &[u32], amounts: &[f64], divisors: Option<&[f64]>| {
-        let amount = |item: usize| divisors.map_or(amounts[item], |divisors| amounts[item] / divisors[item]);
+    let mut add = |listed: &[u32], amounts: &Packed, divisors: Option<&Packed>| {
+        let amount = |item: usize| divisors.map_or(amounts.at(item), |divisors| amounts.at(item) / divisors.at(item));
         cells.for_each_listed(tile, listed, |at, item| diagonals[at] += amount(item));
     };
     add(&tile.fixed_faces.cell, &tile.fixed_faces.conductance, None);

@@ -124,8 +124,10 @@ impl<'a> Ledger<'a> {
                 (&table.half_y, &table.wall_south)
             };
             side.beyond.read(table, cells, Some(direction));
-            cells.copy((0, halves), None, 1.0, &mut side.near);
-            cells.copy((0, halves), Some(direction), 1.0, &mut side.far);
+            if !self.tile.is_upstream {
+                cells.unpack((0, halves), None, 1.0, &mut side.near);
+                cells.unpack((0, halves), Some(direction), 1.0, &mut side.far);
+            }
             match walls.is_empty() {
                 true => side.wall.fill(0.0),
                 false => cells.copy((0, walls), (entry < OWN).then_some(direction), 0.0, &mut side.wall),
@@ -147,8 +149,8 @@ impl Cells {
     const CONFINED: Self = Self { bottom: [CONFINED; BATCH], thickness: [1.0; BATCH] };
 
     fn read(&mut self, table: &WaterTable, cells: &Selection, side: Option<usize>) {
-        cells.copy((0, &table.bottom), side, CONFINED, &mut self.bottom);
-        cells.copy((0, &table.thickness), side, 1.0, &mut self.thickness);
+        cells.unpack((0, &table.bottom), side, CONFINED, &mut self.bottom);
+        cells.unpack((0, &table.thickness), side, 1.0, &mut self.thickness);
     }
 
     #[inline(always)]

@@ -3,7 +3,10 @@
 use std::ops::Range;
 
 use super::Batched;
-use crate::tile::{NO_COLUMN, Tile};
+use crate::{
+    Packed,
+    tile::{NO_COLUMN, Tile},
+};
 
 /// Consecutive columns side by side, whose neighbours to the north and to the south are consecutive too, or all absent.
 #[derive(Clone)]
@@ -68,6 +71,17 @@ impl Selection {
                 Some(columns) => {
                     to[places.clone()].copy_from_slice(&values[columns.start - first..columns.end - first])
                 }
+                None => to[places.clone()].fill(absent),
+            }
+        }
+    }
+
+    /// The same of an array that has the first column's value at this `start`.
+    #[inline(always)]
+    pub fn unpack(&self, (start, values): (usize, &Packed), side: Option<usize>, absent: f64, to: &mut Batched<f64>) {
+        for (run, places) in &self.runs {
+            match side.map_or(Some(run.columns.clone()), |side| run.neighbours(side)) {
+                Some(columns) => values.copy_to(start + columns.start, &mut to[places.clone()]),
                 None => to[places.clone()].fill(absent),
             }
         }

@@ -13,7 +13,7 @@ impl Tile {
         let zeros = vec![0.0; runs.iter().map(|run| run.columns.len()).max().unwrap_or(0)];
         let (mut squares, mut upward) = (vec![0.0; count], vec![0.0; count]);
         for cells in (0..self.layers).map(|layer| self.layer(layer)) {
-            let [east, south, below] = [&self.east, &self.south, &self.below].map(|faces| &faces[cells.clone()]);
+            let [east, south, below] = [&self.east, &self.south, &self.below].map(|faces| faces.part(cells.clone()));
             let (roles, elastic) = (&self.roles[cells.clone()], self.storage.as_ref().map(|it| &it.elastic[cells]));
             for run @ Run { columns, .. } in &runs {
                 let links = [
@@ -32,12 +32,12 @@ impl Tile {
                 );
             }
         }
-        let pores = self.tables.iter().flat_map(|table| (0..).zip(&*table.pores));
+        let pores = self.tables.iter().flat_map(|table| (0..).zip(table.pores.iter().copied()));
         let lists = [(&self.held.cell, &self.held.weight), (&self.fixed_faces.cell, &self.fixed_faces.conductance)];
         let lists = lists.into_iter().chain([&self.leaks, &self.boundaries].map(|it| (&it.cell, &it.conductance)));
         let mut outward = upward;
         outward.fill(0.0);
-        let listed = lists.flat_map(|(cells, conductances)| cells.iter().copied().zip(&**conductances));
+        let listed = lists.flat_map(|(cells, conductances)| cells.iter().copied().zip(conductances.iter()));
         listed.chain(pores).for_each(|(cell, conductance)| outward[(cell % count as u32) as usize] += conductance);
         squares.iter_mut().zip(outward).for_each(|(square, outward)| *square = (square.sqrt() + outward).powi(2));
         squares

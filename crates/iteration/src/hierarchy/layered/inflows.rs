@@ -2,20 +2,28 @@
 
 use std::ops::Range;
 
+use freewheel_groundwater::Packed;
+
 /// They are listed, until more than this part of the columns have one.
 const MOST_LISTED: usize = 64;
 
 #[derive(Clone, Default)]
 pub(super) struct Inflows {
     /// One of these is empty.
-    pub by_column: Vec<f64>,
+    pub by_column: Packed,
     listed: Vec<(usize, f64)>,
 }
 
-impl Inflows {
-    pub fn clear(&mut self) {
-        self.by_column.clear();
-        self.listed.clear();
+/// The same, while they are given.
+#[derive(Clone, Default)]
+pub(super) struct Filling {
+    by_column: Vec<f64>,
+    listed: Vec<(usize, f64)>,
+}
+
+impl Filling {
+    pub fn finish(self) -> Inflows {
+        Inflows { by_column: self.by_column.into(), listed: self.listed }
     }
 
     /// The tile has so many `columns`, and they must come in order.
@@ -35,16 +43,20 @@ impl Inflows {
             std::mem::take(&mut self.listed).into_iter().for_each(|(column, inflow)| self.by_column[column] = inflow);
         }
     }
+}
 
+impl Inflows {
     #[inline(always)]
     pub fn get(&self, column: usize) -> f64 {
         let listed = || self.listed.binary_search_by_key(&column, |it| it.0).map_or(0.0, |at| self.listed[at].1);
-        self.by_column.get(column).copied().unwrap_or_else(listed)
+        self.by_column.get(column).unwrap_or_else(listed)
     }
 
     /// Takes them from the losses of some columns.
     pub fn take_from(&self, losses: &mut [f64], columns: &Range<usize>) {
-        losses.iter_mut().zip(self.by_column.get(columns.clone()).unwrap_or(&[])).for_each(|(loss, b)| *loss -= b);
+        if !self.by_column.is_empty() {
+            losses.iter_mut().zip(&*self.by_column.part(columns.clone())).for_each(|(loss, b)| *loss -= b);
+        }
         let [from, to] = [columns.start, columns.end].map(|end| self.listed.partition_point(|it| it.0 < end));
         self.listed[from..to].iter().for_each(|&(column, b)| losses[column - columns.start] -= b);
     }

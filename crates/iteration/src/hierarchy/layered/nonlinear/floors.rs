@@ -8,7 +8,7 @@
 
 use std::ops::Range;
 
-use freewheel_groundwater::{laws::NEARLY_DRY, tile::Role};
+use freewheel_groundwater::{Packed, laws::NEARLY_DRY, tile::Role};
 
 use crate::hierarchy::layered::{
     Layered,
@@ -22,7 +22,7 @@ const BOTTOMLESS: f64 = f64::NEG_INFINITY;
 /// Both are empty if no column can run dry.
 #[derive(Default)]
 pub(super) struct Floors {
-    of_columns: Vec<f64>,
+    of_columns: Packed,
     /// For each coarse point: the value under which it is tied, and how hard.
     ties: Vec<(f64, f64)>,
 }
@@ -39,10 +39,10 @@ impl Floors {
         let mut of_columns = vec![f64::INFINITY; tile.columns.len()];
         let mut lower = |column: usize, level: f64| of_columns[column] = level.min(of_columns[column]);
         for (layer, b) in b.iter().enumerate() {
-            let bottoms = tile.table(layer).map(|table| &*table.bottom);
+            let bottoms = tile.table(layer).map(|table| table.bottom.whole());
             for (column, _) in tile.layer(layer).enumerate().filter(|&(_, cell)| tile.role(cell).is_free()) {
                 // A confined cell's bottom is −∞, and what the right-hand side takes, it takes at any head.
-                lower(column, bottoms.filter(|_| b.get(column) >= 0.0).map_or(BOTTOMLESS, |it| it[column]));
+                lower(column, bottoms.as_ref().filter(|_| b.get(column) >= 0.0).map_or(BOTTOMLESS, |it| it[column]));
             }
         }
         let stages = tile.boundaries.iter().map(|it| (it.cell, it.stage));
@@ -53,20 +53,20 @@ impl Floors {
             *floor = if floor.is_finite() && first != NO_SLOT { *floor } else { BOTTOMLESS };
         }
         let tie = |((layer, column), links): ((usize, usize), &f64)| {
-            let thickness = tile.table(layer).map_or(0.0, |table| table.thickness[column]);
+            let thickness = tile.table(layer).map_or(0.0, |table| table.thickness.at(column));
             (of_columns[column] + NEARLY_DRY * thickness, TIE * links)
         };
-        Self { ties: cells.coarse_cells(frame).zip(links).map(tie).collect(), of_columns }
+        Self { ties: cells.coarse_cells(frame).zip(links).map(tie).collect(), of_columns: of_columns.into() }
     }
 
     #[inline(always)]
     pub fn of(&self, column: usize) -> f64 {
-        self.of_columns.get(column).copied().unwrap_or(BOTTOMLESS)
+        self.of_columns.get(column).unwrap_or(BOTTOMLESS)
     }
 
     /// Raises the heads of some columns, but for those on the ring.
     pub fn lift(&self, cells: &Cells, columns: impl Iterator<Item = usize>, x: &mut [f64]) {
-        let floors = columns.map_while(|column| Some((column, *self.of_columns.get(column)?)));
+        let floors = columns.map_while(|column| Some((column, self.of_columns.get(column)?)));
         for (column, floor) in floors.filter(|it| it.1.is_finite()) {
             for layer in 0..cells.tile.layers {
                 let head = &mut x[cells.slot(layer, column)];
@@ -80,9 +80,19 @@ impl Floors {
         }
     }
 
-    /// Adds to `low` those of some columns whose `heads` in a layer are under their floors.
-    pub fn find_low(&self, cells: &Cells, layer: usize, columns: Range<usize>, heads: &[f64], low: &mut Vec<usize>) {
-        let Some(floors) = self.of_columns.get(columns.clone()) else { return };
+    /// Those of some columns, if any can run dry.
+    pub fn of_some<'a>(&'a self, columns: Range<usize>, room: &'a mut Vec<f64>) -> Option<&'a [f64]> {
+        (!self.of_columns.is_empty()).then(|| self.of_columns.read(columns, room))
+    }
+
+    /// Adds to `low` those of some columns whose `heads` in a layer are under their `floors`.
+    pub fn find_low(
+        cells: &Cells,
+        layer: usize,
+        columns: Range<usize>,
+        [heads, floors]: [&[f64]; 2],
+        low: &mut Vec<usize>,
+    ) {
         let roles = &cells.tile.roles[cells.tile.layer(layer)][columns.clone()];
         let are_low = || {
             let cells = heads.iter().zip(floors).zip(roles);

@@ -1,8 +1,5 @@
 //! The slopes that a frame has been given of one layer, and comparing a row of true ones with those. Every loop here is in lanes.
 
-use std::ops::Range;
-
-use freewheel_groundwater::scan::Line;
 use multiversion::multiversion;
 
 use super::{
@@ -13,7 +10,7 @@ use super::{
 /// The frame keeps the slopes that are right to this part, and so most sweeps change few of them.
 const SLACK: f32 = 1.0 / 32.0;
 
-/// Each array has a value for each of the tile's columns.
+/// Each array has a value for each column in the layer's kept pages, and stretches count by those.
 pub(super) struct Given {
     pub zones: Vec<Zone>,
     pub ground: Vec<f32>,
@@ -80,8 +77,9 @@ impl Given {
         }
     }
 
-    /// Marks the cells of a row that have a slope which is out, and returns whether there are any.
-    pub fn mark(&self, columns: Range<usize>, line: &Line, marks: &mut [u32]) -> bool {
+    /// Marks the cells from the `first` on that have a slope which is out, and returns whether there are any. The ground and the
+    /// faces have been `found`, the latter only under a water table.
+    pub fn mark(&self, first: usize, found: [&[f64]; 3], marks: &mut [u32]) -> bool {
         #[multiversion(targets("x86_64+avx2"))]
         fn in_lanes(marks: &mut [u32], zones: &[Zone], given: [&[f32]; 3], found: [&[f64]; 3]) -> bool {
             let (n, mut any) = (marks.len(), 0);
@@ -94,11 +92,11 @@ impl Given {
             }
             any != 0
         }
-        let (given, found) = match line.east.is_empty() {
-            true => ([&self.ground; 3], [&line.ground[..]; 3]),
-            false => ([&self.ground, &self.east, &self.south], [&line.ground[..], &line.east, &line.south]),
+        let (given, found) = match found[1].is_empty() {
+            true => ([&self.ground; 3], [found[0]; 3]),
+            false => ([&self.ground, &self.east, &self.south], found),
         };
-        in_lanes(marks, &self.zones[columns.clone()], given.map(|it| &it[columns.clone()]), found)
+        in_lanes(marks, &self.zones[first..], given.map(|it| &it[first..]), found)
     }
 
     /// Takes the faces `found` in the marked cells of some stretches that follow each other. Leaves the sum of each cell's former two as its links.
