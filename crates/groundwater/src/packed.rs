@@ -91,6 +91,11 @@ pub struct Packed {
 }
 
 impl Packed {
+    pub fn filled(filler: f64, length: usize) -> Self {
+        let pages = Pages::new(&vec![false; length.div_ceil(PAGE)]);
+        Self { header: [MARK, length as u64, filler.to_bits()], pages, ..Self::default() }
+    }
+
     #[inline(always)]
     pub fn len(&self) -> usize {
         self.header[1] as usize

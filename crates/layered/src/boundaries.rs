@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use freewheel_model::{
     Result, Tile,
-    groundwater::{Exchange, Stress},
+    groundwater::{Exchange, Packed, Stress},
 };
 
 use crate::{
@@ -49,14 +49,19 @@ pub(crate) struct Boundaries {
     window: Tile,
     /// By layer, row and column: each cell's first entry. It is empty if there are none.
     firsts: Vec<u32>,
-    entries: Vec<Entry>,
+    /// For each entry, the next of its cell's, and its place among the systems.
+    nexts: Vec<u32>,
+    owners: Vec<u16>,
+    systems: Vec<System>,
 }
 
-struct Entry {
-    values: [f64; 3],
-    next: u32,
-    system: u16,
+struct System {
     exchange: Exchange,
+    number: u16,
+    /// Its entries follow each other from this one on.
+    first: usize,
+    /// For each of those, in the order of its kind's variables.
+    values: [Packed; 3],
 }
 
 impl Kind {
@@ -94,7 +99,8 @@ impl Aquifer {
 impl Boundaries {
     pub fn read(aquifer: &Aquifer, window: &Tile, step: u32) -> Result<Self> {
         let (store, layers) = (&aquifer.store, aquifer.layers.len());
-        let mut all = Self { window: window.clone(), firsts: Vec::new(), entries: Vec::new() };
+        let (firsts, nexts, owners, systems) = Default::default();
+        let mut all = Self { window: window.clone(), firsts, nexts, owners, systems };
         let (shape @ [rows, columns, ..], mut cells) =
             ([window.rows.len(), window.columns.len(), layers, 1, 1], Vec::new());
         // Backwards, since each entry goes before the others of its cell.
@@ -106,26 +112,34 @@ impl Boundaries {
                     let axes = [("y", y), ("x", x), ("layer", layer), ("time", time), (kind.dimension, system)];
                     store.require(name)?.read(axes)
                 };
-                let (first, exchange) = (all.entries.len(), kind.exchange);
+                let (first, mut levels, mut values) = (all.nexts.len(), Vec::new(), <[Packed; 3]>::default());
                 cells.clear();
                 read(kind.variables[0], 0..layers as u32)?.for_each_given(shape, |[row, column, layer, ..], level| {
                     all.firsts.resize(rows * columns * layers, END);
                     let head = &mut all.firsts[(layer * rows + row) * columns + column];
-                    let next = std::mem::replace(head, all.entries.len() as u32);
-                    all.entries.push(Entry { values: [level, 0.0, 0.0], next, system, exchange });
+                    all.nexts.push(std::mem::replace(head, all.nexts.len() as u32));
+                    levels.push(level);
                     cells.push([row, column, layer].map(|at| at as u32));
                 });
                 let met = || cells.iter().map(|&[_, _, layer]| layer);
                 let Some((highest, lowest)) = met().min().zip(met().max()) else { continue };
-                for (value, name) in kind.variables.iter().enumerate().skip(1) {
+                values[0] = levels.into();
+                for (values, name) in values.iter_mut().zip(kind.variables).skip(1) {
                     let field = read(name, highest..lowest + 1)?;
-                    for (entry, &[row, column, layer]) in all.entries[first..].iter_mut().zip(&cells) {
-                        entry.values[value] = field.at([row, column, layer - highest, 0, 0].map(|at| at as usize));
-                    }
+                    let value = |&[row, column, layer]: &[u32; 3]| {
+                        field.at([row, column, layer - highest, 0, 0].map(|at| at as usize))
+                    };
+                    *values = cells.iter().map(value).collect();
                 }
+                all.owners.resize(all.nexts.len(), all.systems.len() as u16);
+                all.systems.push(System { exchange: kind.exchange, number: system, first, values });
             }
         }
         Ok(all)
+    }
+
+    pub fn count(&self) -> usize {
+        self.nexts.len()
     }
 
     /// Calls `meet` with each boundary of a cell and its system: rivers, then drains, then general heads.
@@ -133,15 +147,16 @@ impl Boundaries {
     pub fn meet(&self, [row, column, layer]: Cell, mut meet: impl FnMut(Stress, u16)) {
         let cell = layer as usize * self.window.area() as usize + self.window.index(row, column);
         let mut at = self.firsts.get(cell).copied().unwrap_or(END);
-        while let Some(&Entry { values: [level, conductance, bottom], next, system, exchange }) =
-            self.entries.get(at as usize)
-        {
+        while let Some(&next) = self.nexts.get(at as usize) {
+            let System { exchange, number, first, values } = &self.systems[usize::from(self.owners[at as usize])];
+            let value = |which: usize| values[which].at(at as usize - first);
+            let (level, conductance) = (value(0), value(1));
             let stress = match exchange {
-                Exchange::Rivers => Stress::River { stage: level, conductance, bottom },
+                Exchange::Rivers => Stress::River { stage: level, conductance, bottom: value(2) },
                 Exchange::Drains => Stress::Drain { elevation: level, conductance },
                 _ => Stress::GeneralHead { head: level, conductance },
             };
-            meet(stress, system);
+            meet(stress, *number);
             at = next;
         }
     }

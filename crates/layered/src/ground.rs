@@ -143,6 +143,10 @@ impl tile::Ground for Ground<'_> {
         }
     }
 
+    fn count_boundaries(&self) -> usize {
+        self.boundaries.count()
+    }
+
     fn system_name(&self, exchange: Exchange, system: u16) -> Option<String> {
         self.aquifer.systems().ok()?.remove(&exchange)?.into_iter().nth(system.into())
     }

@@ -43,9 +43,9 @@ async fn block_shortfall(State(gateway): Worker, Json(of): Json<BlockShortfall>)
     let layout = gateway.layout(ModelId(of.model)).await?;
     let misfit = move || Error::invalid(format!("a vector does not fit the rows of block {}", of.rows.block));
     let intake = if layout.origin.is_some() { Some(gateway.intake(of.rows).await?) } else { None };
-    let (rows, rhs) = tokio::try_join!(gateway.blob(of.rows), gateway.blob(of.rhs))?;
+    let (rows, rhs) = tokio::try_join!(gateway.patch(of.rows), gateway.blob(of.rhs))?;
     let pumps = blocking(move || {
-        let (patch, rhs) = JobRows::open(rows, rhs)?;
+        let (patch, rhs) = JobRows::of(&rows, rhs)?;
         let of_matrix = || Outlets::of_pumps(&patch, &patch.pumps());
         let pumps = intake.as_ref().map_or_else(of_matrix, |intake| intake.pump_outlets(&patch, &rhs));
         Ok((pumps.ok_or_else(misfit)?, intake.and(rhs.annex)))

@@ -6,8 +6,8 @@
 use freewheel_numerics::Slab;
 
 use super::{
-    Boundary, Columns, Evapotranspiration, FixedFace, HeldCell, NO_COLUMN, Role, Stores, Support, Tile, WaterTable,
-    flows::AXES,
+    Boundaries, Boundary, Columns, Evapotranspiration, Evapotranspirations, FixedFace, FixedFaces, HeldCell, HeldCells,
+    NO_COLUMN, Role, Stores, Support, Supports, Tile, WaterTable, flows::AXES,
 };
 use crate::{Cell, Exchange, Face, Flaw, Formulation, Packed, Stress, terms::Extent};
 
@@ -43,6 +43,11 @@ pub trait Ground {
     /// part of a tile.
     fn stresses(&self, at: At, is_surface: bool, meet: impl FnMut(Stress, u16));
 
+    /// How many rivers, drains and general heads it has, if that is known, so that their list need not grow.
+    fn count_boundaries(&self) -> usize {
+        0
+    }
+
     /// For a message, if the model has names for its systems of this exchange.
     fn system_name(&self, _exchange: Exchange, _system: u16) -> Option<String> {
         None
@@ -76,16 +81,19 @@ impl Tile {
             sides: [vec![0.0; cells], vec![0.0; cells]],
             below: vec![0.0; cells],
             has_table: vec![false; layers],
-            has_fixed_heads: false,
+            tables: vec![Default::default(); layers],
+            has_walls: false,
+            is_near_fixed_head: vec![false; columns.len()],
             lists: Lists::default(),
         };
         columns.rows().try_for_each(|row| draft.read(columns.of_row(row)))?;
         (0..layers).for_each(|layer| draft.join_sides(layer));
-        let tables = (0..layers).filter(|&layer| draft.has_table[layer]).map(|layer| draft.table(layer));
-        let mut tables = tables.collect::<Result<Vec<_>, _>>()?;
+        let mut tables = Vec::from_iter((0..layers).filter_map(|layer| draft.table(layer)));
+        draft.widths = Vec::new();
         columns.rows().try_for_each(|row| draft.bound(columns.of_row(row)))?;
 
-        let Draft { roles, has_rows, sides: [south, east], below, lists, count, .. } = draft;
+        let Draft { roles, has_rows, sides: [south, east], below, lists, count, places, beside, .. } = draft;
+        drop((places, beside));
         let role =
             |(&role, &has_row): (&Role, &bool)| if has_row || role == Role::Inactive { role } else { Role::Halo };
         let mut bytes = Vec::with_capacity(cells);
@@ -103,12 +111,12 @@ impl Tile {
             below: below.into(),
             tables,
             is_upstream: formulation == Formulation::Newton,
-            held: lists.held.into(),
-            leaks: lists.leaks.into(),
-            boundaries: lists.boundaries.into(),
-            evapotranspiration: lists.evapotranspiration.into(),
-            supports: lists.supports.into(),
-            fixed_faces: lists.fixed_faces.into(),
+            held: HeldCells::in_layers(lists.held, count),
+            leaks: Boundaries::in_layers(lists.leaks, count),
+            boundaries: Boundaries::in_layers(lists.boundaries, count),
+            evapotranspiration: Evapotranspirations::in_layers(lists.evapotranspiration, count),
+            supports: Supports::in_layers(lists.supports, count),
+            fixed_faces: FixedFaces::in_layers(lists.fixed_faces, count),
             storage,
             ..Self::default()
         })
@@ -129,7 +137,11 @@ struct Draft<'a, G> {
     sides: [Vec<f64>; 2],
     below: Vec<f64>,
     has_table: Vec<bool>,
-    has_fixed_heads: bool,
+    /// For each layer with a water table: its bottoms, its thicknesses, and its halves along y and along x if they are read.
+    tables: Vec<[Vec<f64>; 4]>,
+    has_walls: bool,
+    /// For each column, whether it or one beside it has any.
+    is_near_fixed_head: Vec<bool>,
     lists: Lists,
 }
 
@@ -153,6 +165,8 @@ struct Bounds {
     diagonal: f64,
     has_terms: bool,
     is_tied_beneath: bool,
+    /// The lowest level to which any of them [draws down](Stress::draws_down_to).
+    lowest: f64,
     flaw: Option<Flaw>,
 }
 
@@ -169,6 +183,7 @@ impl<G: Ground> Draft<'_, G> {
     }
 
     /// Of one that has been read before.
+    #[inline(always)]
     fn known(&self, at: At) -> Cell {
         self.ground.cell(at).expect("a cell is the same each time")
     }
@@ -190,9 +205,17 @@ impl<G: Ground> Draft<'_, G> {
                 }
                 let cell = self.cell(at)?;
                 cell.check().map_err(|flaw| (at, flaw.into()))?;
-                self.has_table[layer] |= cell.is_convertible;
+                if cell.is_convertible && !self.has_table[layer] {
+                    self.begin_table(layer, column);
+                }
+                if self.has_table[layer] {
+                    self.add_to_table(layer, column, &cell);
+                }
                 if cell.fixed_head.is_some() {
-                    (self.roles[index], self.has_fixed_heads, *above) = (Role::Fixed, true, None);
+                    (self.roles[index], *above) = (Role::Fixed, None);
+                    for near in self.beside[column].into_iter().chain([column as u32]).filter(|&it| it != NO_COLUMN) {
+                        self.is_near_fixed_head[near as usize] = true;
+                    }
                     continue;
                 }
                 self.roles[index] = if cell.is_convertible { Role::Convertible } else { Role::Linear };
@@ -226,6 +249,7 @@ impl<G: Ground> Draft<'_, G> {
                     own / (sides[column] + if own == others { sides[other] } else { sides[other] * (own / others) })
                 } else {
                     let beyond = self.at(layer, other);
+                    self.has_walls = true;
                     self.side(axis, at, beyond).conductance(&self.known(at), &self.known(beyond))
                 };
             }
@@ -239,30 +263,48 @@ impl<G: Ground> Draft<'_, G> {
         Face::between_rectangles(axis, widths(own), widths(other), self.ground.wall(axis, own.min(other)))
     }
 
-    fn table(&self, layer: usize) -> Result<WaterTable, (At, Flaw)> {
-        let filled = |value: f64| vec![value; self.count];
-        let (mut bottom, mut thickness) = (filled(f64::NEG_INFINITY), filled(1.0));
-        let (mut halves, mut walls) = ([filled(1.0), filled(1.0)], [Vec::new(), Vec::new()]);
-        for column in (0..self.count).filter(|&column| self.roles[layer * self.count + column] != Role::Inactive) {
-            let at @ [row, x, _] = self.at(layer, column);
-            let (cell, widths) = (self.cell(at)?, self.ground.widths([row, x]));
-            Extent { bottom: bottom[column], thickness: thickness[column] } = cell.extent();
-            for axis in 0..2 {
-                if self.formulation != Formulation::Newton {
-                    halves[axis][column] = widths[axis] / 2.0 / cell.k[axis] / widths[1 - axis];
-                }
+    /// At the layer's first convertible cell, which lies in this column.
+    #[cold]
+    fn begin_table(&mut self, layer: usize, first: usize) {
+        let halves = vec![1.0; if self.formulation == Formulation::Newton { 0 } else { self.count }];
+        self.tables[layer] = [vec![f64::NEG_INFINITY; self.count], vec![1.0; self.count], halves.clone(), halves];
+        self.has_table[layer] = true;
+        for column in 0..first {
+            if self.roles[layer * self.count + column] != Role::Inactive {
+                self.add_to_table(layer, column, &self.known(self.at(layer, column)));
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn add_to_table(&mut self, layer: usize, column: usize, cell: &Cell) {
+        let ([bottom, thickness, halves @ ..], widths) = (&mut self.tables[layer], self.widths[column]);
+        Extent { bottom: bottom[column], thickness: thickness[column] } = cell.extent();
+        for (axis, halves) in halves.iter_mut().enumerate().filter(|it| !it.1.is_empty()) {
+            halves[column] = widths[axis] / 2.0 / cell.k[axis] / widths[1 - axis];
+        }
+    }
+
+    /// Once the layer's sides are joined.
+    fn table(&mut self, layer: usize) -> Option<WaterTable> {
+        self.has_table[layer].then_some(())?;
+        let mut walls = [Vec::new(), Vec::new()];
+        for (axis, walls) in walls.iter_mut().enumerate().filter(|_| self.has_walls) {
+            for column in (0..self.count).filter(|&column| self.sides[axis][layer * self.count + column] != 0.0) {
+                let at @ [row, x, _] = self.at(layer, column);
                 let wall = self.ground.wall(axis, at);
-                if wall != 0.0 && self.sides[axis][layer * self.count + column] != 0.0 {
-                    walls[axis].resize(self.count, 0.0);
-                    walls[axis][column] =
-                        wall / self.side(axis, at, [row + 1 - axis as u32, x + axis as u32, at[2]]).size;
+                if wall != 0.0 {
+                    walls.resize(self.count, 0.0);
+                    walls[column] = wall / self.side(axis, at, [row + 1 - axis as u32, x + axis as u32, at[2]]).size;
                 }
             }
         }
-        let ([half_y, half_x], [wall_south, wall_east]) = (halves.map(Packed::from), walls.map(Slab::from));
-        let half_y = if half_y == half_x { half_x.clone() } else { half_y };
-        let (bottom, thickness, pores) = (bottom.into(), thickness.into(), Slab::default());
-        Ok(WaterTable { layer, bottom, thickness, half_x, half_y, wall_east, wall_south, pores })
+        let pack =
+            |numbers: Vec<f64>| if numbers.is_empty() { Packed::filled(1.0, self.count) } else { numbers.into() };
+        let [bottom, thickness, half_y, half_x] = std::mem::take(&mut self.tables[layer]).map(pack);
+        let (half_y, [wall_south, wall_east]) =
+            (if half_y == half_x { half_x.clone() } else { half_y }, walls.map(Slab::from));
+        Some(WaterTable { layer, bottom, thickness, half_x, half_y, wall_east, wall_south, pores: Slab::default() })
     }
 
     /// Lists the boundaries of one row's cells, and settles their roles.
@@ -284,7 +326,7 @@ impl<G: Ground> Draft<'_, G> {
                     continue;
                 }
                 bounds.boundaries.clear();
-                bounds.diagonal = upward.unwrap_or(0.0) + self.below[index];
+                (bounds.diagonal, bounds.lowest) = (upward.unwrap_or(0.0) + self.below[index], f64::INFINITY);
                 (bounds.has_terms, bounds.is_tied_beneath) = (role == Role::Convertible, self.below[index] != 0.0);
                 let [north, west, east, south] = self.beside[column].map(|other| first + other as usize);
                 let earlier = |axis: usize, other: usize| self.sides[axis][..index].get(other).copied().unwrap_or(0.0);
@@ -294,7 +336,7 @@ impl<G: Ground> Draft<'_, G> {
                     let mut open = [north, west, east, south].into_iter().zip(sides).filter(|it| it.1 != 0.0);
                     bounds.has_terms = open.any(|(other, _)| self.roles[other] == Role::Convertible);
                 }
-                if self.has_fixed_heads {
+                if self.is_near_fixed_head[column] {
                     self.meet_fixed_heads(layer, column, &mut bounds);
                 }
                 self.ground
@@ -345,7 +387,7 @@ impl<G: Ground> Draft<'_, G> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn meet(&mut self, at: At, index: usize, stress: Stress, system: u16, bounds: &mut Bounds) {
         let (cell, exchange) = (index as u32, stress.exchange());
         if let Err(advice) = stress.check() {
@@ -353,6 +395,7 @@ impl<G: Ground> Draft<'_, G> {
             bounds.flaw.get_or_insert_with(|| format!("has wrong values for its {exchange}{system}: {advice}"));
             return;
         }
+        bounds.lowest = lower(bounds.lowest, stress);
         let mut bound = |conductance, stage, floor| {
             bounds.add(Boundary { cell, conductance, stage, floor, exchange: exchange as u8, system });
         };
@@ -406,7 +449,11 @@ impl<G: Ground> Draft<'_, G> {
             if self.roles[index] == Role::Linear {
                 self.roles[index] = Role::Confined;
             } else if !bounds.is_tied_beneath {
-                self.lists.supports.extend(self.support(at, index, &bounds.boundaries));
+                let support = self.support(at, index, bounds);
+                self.lists.supports.extend(support);
+            }
+            if self.lists.boundaries.is_empty() {
+                self.lists.boundaries.reserve(self.ground.count_boundaries() * 9 / 8);
             }
             bounds.boundaries.iter().for_each(|&boundary| self.lists.boundaries.push(boundary));
         }
@@ -415,21 +462,26 @@ impl<G: Ground> Draft<'_, G> {
 
     /// What holds the head of a convertible cell with nothing beneath it when it is dry, if nothing else does. A support that
     /// stood above an outlet of the cells that its top leads to would feed that outlet from nowhere.
-    fn support(&self, at: At, index: usize, boundaries: &[Boundary]) -> Option<Support> {
-        if boundaries.iter().any(|it| it.floor == NO_FLOOR && it.conductance != 0.0) {
+    fn support(&self, at: At, index: usize, bounds: &Bounds) -> Option<Support> {
+        if bounds.boundaries.iter().any(|it| it.floor == NO_FLOOR && it.conductance != 0.0) {
             return None;
         }
         let (conductance, mut level) = self.known(at).support(self.formulation);
-        for at @ [row, x, layer] in std::iter::once(at).chain(self.chain(at, -1)) {
+        level = bounds.lowest.min(level);
+        for at @ [row, x, layer] in self.chain(at, -1) {
             let cell = Some(self.known(at)).filter(|cell| cell.is_convertible)?;
             level = level.min(cell.fixed_head.unwrap_or(level));
             let is_surface = !(0..layer).any(|layer| self.ground.presence([row, x, layer]) == Presence::Active);
-            self.ground.stresses(at, is_surface, |stress, _| {
-                level = Some(stress.draws_down_to()).filter(|it| it.is_finite()).map_or(level, |it| it.min(level));
-            });
+            self.ground.stresses(at, is_surface, |stress, _| level = lower(level, stress));
         }
         Some(Support { cell: index as u32, conductance, level })
     }
+}
+
+/// A level, or that to which a stress draws down if that is lower.
+#[inline(always)]
+fn lower(level: f64, stress: Stress) -> f64 {
+    Some(stress.draws_down_to()).filter(|it| it.is_finite()).map_or(level, |it| it.min(level))
 }
 
 impl Bounds {

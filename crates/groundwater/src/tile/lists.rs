@@ -79,6 +79,23 @@ impl Field<f64> for Packed {
     }
 }
 
+/// The runs of some records that lie in one layer each, from the top layer down.
+fn by_layer<R>(mut records: &[R], columns: usize, cell: impl Fn(&R) -> usize) -> Vec<&[R]> {
+    let (mut pieces, layer) = (Vec::new(), |piece: &[R]| cell(&piece[0]) / columns);
+    while !records.is_empty() {
+        let cells = layer(records) * columns..(layer(records) + 1) * columns;
+        pieces.extend(records.split_off(..records.iter().take_while(|it| cells.contains(&cell(it))).count()));
+    }
+    pieces.sort_by_key(|piece| layer(piece));
+    pieces
+}
+
+fn gather<R, T>(pieces: &[&[R]], field: impl Fn(&R) -> T) -> Vec<T> {
+    let mut values = Vec::with_capacity(pieces.iter().map(|piece| piece.len()).sum());
+    pieces.iter().for_each(|piece| values.extend(piece.iter().map(&field)));
+    values
+}
+
 /// Declares a record, and the list of such records.
 macro_rules! list {
     ($(#[$doc:meta])* $List:ident of $Record:ident { $($(#[$field_doc:meta])* $field:ident: $Type:ty),+ $(,)? }) => {
@@ -133,10 +150,19 @@ macro_rules! list {
         impl From<Vec<$Record>> for $List {
             fn from(mut records: Vec<$Record>) -> Self {
                 records.sort_by_key(|record| record.cell);
-                Self {
-                    cell: records.iter().map(|record| record.cell).collect(),
-                    $($field: records.iter().map(|record| record.$field).collect()),+
-                }
+                Self::of_pieces(&[&records])
+            }
+        }
+
+        impl $List {
+            /// Of records that are in order within each layer of so many columns, however the layers alternate.
+            #[allow(dead_code, reason = "a forcing has its withdrawals whole")]
+            pub(super) fn in_layers(records: Vec<$Record>, columns: usize) -> Self {
+                Self::of_pieces(&by_layer(&records, columns, |record| record.cell as usize))
+            }
+
+            fn of_pieces(pieces: &[&[$Record]]) -> Self {
+                Self { cell: gather(pieces, |it| it.cell).into(), $($field: gather(pieces, |it| it.$field).into()),+ }
             }
         }
     };

@@ -33,9 +33,12 @@ pub struct Withdrawal {
 impl Outlets {
     /// Those of some withdrawals that are from a block's own rows. `None` if one is from no water table.
     pub fn of_pumps(patch: &JobRows, pumps: &[Pump]) -> Option<Self> {
-        let (mut outlets, mut equations) = (Self::default(), patch.equations());
+        let (mut outlets, mut equations) = (Self::default(), None);
         for &(point, exchange, rate) in pumps.iter().filter(|pump| (pump.0 as usize) < patch.own_rows()) {
-            outlets.push(point, exchange, Extent::of(equations.at(point as usize).nonlinear?.1)?, Term::Well { rate });
+            // A tile's cursor would first list the neighbours of every column.
+            let of_row =
+                || Extent::of(equations.get_or_insert_with(|| patch.equations()).at(point as usize).nonlinear?.1);
+            outlets.push(point, exchange, patch.extent_in_tile(point).or_else(of_row)?, Term::Well { rate });
         }
         Some(outlets)
     }

@@ -21,7 +21,11 @@ pub struct JobRows(Arc<Patch>);
 impl JobRows {
     /// From the model's stored `rows` and the job's stored right-hand side, which is returned too.
     pub fn open(rows: Bytes, rhs: Bytes) -> Result<(Self, StoredRhs)> {
-        let patch = Arc::new(Patch::decode(rows)?);
+        Self::of(&Arc::new(Patch::decode(rows)?), rhs)
+    }
+
+    /// The same, of rows that are open already.
+    pub fn of(patch: &Arc<Patch>, rhs: Bytes) -> Result<(Self, StoredRhs)> {
         let rhs = StoredRhs::decode(rhs, patch.stored_rows());
         let rhs = rhs.ok_or_else(|| invalid!("a vector does not fit the rows of block {}", patch.block))?;
         Ok((Self(patch.under(&rhs)?), rhs))
@@ -37,6 +41,13 @@ impl Deref for JobRows {
 }
 
 impl Patch {
+    /// Where the cell of a stored row lies, if the patch is stored as a tile and the cell is convertible.
+    pub(crate) fn extent_in_tile(&self, point: u32) -> Option<Extent> {
+        let rows = self.tile_rows()?;
+        let (layer, column) = rows.points.locate(point);
+        Some(rows.tile.table(layer)?.extent(column)).filter(|extent| extent.bottom.is_finite())
+    }
+
     /// All that it has, in order of points. A matrix's terms do not say what each is for, so all count as wells.
     pub fn pumps(&self) -> Vec<Pump> {
         match &self.terms {
