@@ -5,13 +5,13 @@
 
 use std::{borrow::Cow, ops::Range};
 
-use freewheel_numerics::{ArrayReader, ArrayWriter, Slab};
+use freewheel_numerics::{ArrayReader, ArrayWriter, Slab, prefetch};
 use multiversion::multiversion;
 
 /// Of numbers. Each costs 4 bytes, kept or not.
 pub const PAGE: usize = 16;
 /// Pages are left out only if more than one in so many can be, since a row with a gap must be copied to be read.
-const WORTH_PAGING: usize = 4;
+const WORTH_PAGING: usize = 3;
 /// A NaN, which no stored array has. It begins one that is not plain.
 const MARK: u64 = u64::from_le_bytes(*b"PACKED\xff\x7f");
 
@@ -85,7 +85,8 @@ pub struct Packed {
     /// [`MARK`], the length and the filler's bits, as they are stored.
     header: [u64; 3],
     pages: Pages,
-    /// The numbers that are kept. One of these is empty.
+    /// The numbers that are kept, in one of these: all as they are, or some of them, or as float32.
+    plain: Slab<f64>,
     wide: Slab<f64>,
     narrow: Slab<f32>,
 }
@@ -117,33 +118,58 @@ impl Packed {
 
     #[inline(always)]
     pub fn get(&self, index: usize) -> Option<f64> {
-        let kept = |place: usize| self.wide.get(place).copied().unwrap_or_else(|| self.narrow[place].into());
-        (index < self.len()).then(|| self.pages.place(index).map_or(self.filler(), kept))
+        if let Some(&number) = self.plain.get(index) {
+            return Some(number);
+        } else if index >= self.len() {
+            return None;
+        }
+        let Some(place) = self.pages.place(index) else { return Some(self.filler()) };
+        Some(match self.wide.get(place) {
+            Some(&number) => number,
+            None => self.narrow[place].into(),
+        })
+    }
+
+    /// Those that are kept as float64.
+    #[inline(always)]
+    fn doubles(&self) -> &[f64] {
+        if self.plain.is_empty() { &self.wide } else { &self.plain }
+    }
+
+    fn is_plain(&self) -> bool {
+        self.plain.len() == self.len()
+    }
+
+    fn of_plain(plain: Slab<f64>) -> Self {
+        Self { header: [MARK, plain.len() as u64, 0], plain, ..Self::default() }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = f64> + Clone {
-        (0..self.len()).map(|index| self.at(index))
+        (0..self.len()).map(
+            #[inline(always)]
+            |index| self.at(index),
+        )
     }
 
     /// Whether a test holds for every number. It never stops early, so that it vectorises.
     #[inline(always)]
     pub fn all(&self, holds: impl Fn(f64) -> bool) -> bool {
-        let of_gaps = self.wide.len() + self.narrow.len() == self.len() || holds(self.filler());
-        let of_wide = self.wide.iter().fold(of_gaps, |all, &number| all & holds(number));
+        let of_gaps = self.doubles().len() + self.narrow.len() == self.len() || holds(self.filler());
+        let of_wide = self.doubles().iter().fold(of_gaps, |all, &number| all & holds(number));
         self.narrow.iter().fold(of_wide, |all, &number| all & holds(number.into()))
     }
 
-    /// Some numbers where they lie, if they are plain there.
+    /// Some numbers where they lie, if that is as float64 with no gap.
     #[inline]
-    fn plain(&self, range: &Range<usize>) -> Option<&[f64]> {
+    fn in_place(&self, range: &Range<usize>) -> Option<&[f64]> {
         assert!(range.end <= self.len(), "the range is within the array");
-        self.wide.get(self.pages.places(range)).filter(|kept| kept.len() == range.len())
+        self.doubles().get(self.pages.places(range)).filter(|kept| kept.len() == range.len())
     }
 
     /// Some numbers: where they lie, or else in the `room`.
     #[inline]
     pub fn read<'a>(&'a self, range: Range<usize>, room: &'a mut Vec<f64>) -> &'a [f64] {
-        self.plain(&range).unwrap_or_else(|| {
+        self.in_place(&range).unwrap_or_else(|| {
             room.resize(room.len().max(range.len()), 0.0);
             self.copy_to(range.start, &mut room[..range.len()]);
             &room[..range.len()]
@@ -152,7 +178,7 @@ impl Packed {
 
     /// The same, in new memory if they need any.
     pub fn part(&self, range: Range<usize>) -> Cow<'_, [f64]> {
-        self.plain(&range).map_or_else(
+        self.in_place(&range).map_or_else(
             || {
                 let mut numbers = vec![0.0; range.len()];
                 self.copy_to(range.start, &mut numbers);
@@ -167,7 +193,7 @@ impl Packed {
     }
 
     pub fn to_slab(&self) -> Slab<f64> {
-        if self.wide.len() == self.len() { self.wide.clone() } else { self.whole().into_owned().into() }
+        if self.is_plain() { self.plain.clone() } else { self.whole().into_owned().into() }
     }
 
     /// Fills `to` with the numbers from the `first` on.
@@ -181,7 +207,7 @@ impl Packed {
         for (span, place) in self.pages.spans(first..first + to.len()) {
             let (gap, rest) = to[done..span.end - first].split_at_mut(span.start - first - done);
             gap.fill(self.filler());
-            match self.wide.get(place..place + rest.len()) {
+            match self.doubles().get(place..place + rest.len()) {
                 Some(kept) => rest.copy_from_slice(kept),
                 None => widen(rest, &self.narrow[place..]),
             }
@@ -194,16 +220,26 @@ impl Packed {
     #[inline]
     pub fn memory_of(&self, range: &Range<usize>) -> &[u8] {
         let places = self.pages.places(&(range.start.min(self.len())..range.end.min(self.len())));
-        match self.wide.get(places.clone()) {
+        match self.doubles().get(places.clone()) {
             Some(kept) => bytemuck::cast_slice(kept),
             None => bytemuck::cast_slice(&self.narrow[places]),
+        }
+    }
+
+    /// Starts to fetch a number into the cache.
+    #[inline(always)]
+    pub fn prefetch(&self, index: usize) {
+        let place = self.pages.before(index);
+        match self.narrow.is_empty() {
+            true => prefetch(self.doubles().as_ptr().wrapping_add(place)),
+            false => prefetch(self.narrow.as_ptr().wrapping_add(place)),
         }
     }
 
     /// Whether both are the same array in memory.
     pub fn is(&self, other: &Self) -> bool {
         let places = |it: &Self| {
-            [it.pages.starts.bytes(), it.wide.bytes(), it.narrow.bytes()]
+            [it.pages.starts.bytes(), it.plain.bytes(), it.wide.bytes(), it.narrow.bytes()]
                 .map(|it| (it.first().map(|_| it.as_ptr()), it.len()))
         };
         self.header == other.header && places(self) == places(other)
@@ -211,8 +247,8 @@ impl Packed {
 
     /// A plain one is stored as any other array is, which is all that formats up to 11 have.
     pub fn write<'a>(&'a self, to: &mut ArrayWriter<'a>) {
-        if self.wide.len() == self.len() {
-            to.push(&self.wide);
+        if self.is_plain() {
+            to.push(&self.plain);
         } else {
             to.push(&self.header).push(&self.pages.starts).push(&self.wide).push(&self.narrow);
         }
@@ -221,7 +257,7 @@ impl Packed {
     pub fn take(from: &mut ArrayReader) -> Option<Self> {
         let first = from.take::<f64>()?;
         let &[MARK, length, filler] = bytemuck::cast_slice(&first) else {
-            return Some(Self { header: [MARK, first.len() as u64, 0], wide: first, ..Self::default() });
+            return Some(Self::of_plain(first));
         };
         let (pages, wide, narrow) = (Pages { starts: from.take()? }, from.take::<f64>()?, from.take::<f32>()?);
         let (starts, count) = (&*pages.starts, u32::try_from(length).ok()? as usize);
@@ -231,7 +267,7 @@ impl Packed {
         let is_sound = (starts.is_empty() || is_paged)
             && [[pages.before(count), 0], [0, pages.before(count)]].contains(&[wide.len(), narrow.len()])
             && wide.len() != count;
-        is_sound.then_some(Self { header: [MARK, length, filler], pages, wide, narrow })
+        is_sound.then_some(Self { header: [MARK, length, filler], pages, wide, narrow, ..Self::default() })
     }
 }
 
@@ -242,10 +278,12 @@ impl From<Vec<f64>> for Packed {
         let fits = |all: bool, &number: &f64| all & (f64::from(number as f32).to_bits() == number.to_bits());
         if numbers.len() >= PAGE && numbers.chunks(256).all(|some| some.iter().fold(true, fits)) {
             let narrow = numbers.iter().map(|&number| number as f32).collect();
-            return Self { header, pages, wide: Slab::default(), narrow };
+            return Self { header, pages, narrow, ..Self::default() };
+        } else if numbers.len() == length {
+            return Self::of_plain(numbers.into());
         }
         numbers.shrink_to_fit();
-        Self { header, pages, wide: numbers.into(), narrow: Slab::default() }
+        Self { header, pages, wide: numbers.into(), ..Self::default() }
     }
 }
 

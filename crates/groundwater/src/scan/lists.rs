@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use multiversion::multiversion;
 
-use super::{Ahead, Line, Window, cut};
+use super::{Ahead, Line, Window, cut, directory::gallop};
 use crate::{
     Packed, Tile,
     laws::{self, Boundary, Evapotranspiration, Extent, Loss, Side, Support},
@@ -223,20 +223,6 @@ fn across<const N: usize>(arrays: &[&[f64]; N], at: usize) -> [f64; N] {
         numbers[which] = arrays[which][at];
     }
     numbers
-}
-
-/// The place of the first in a list that is not under a cell. It takes the longer the further that is from a guess.
-#[inline(always)]
-fn gallop(listed: &[u32], guess: usize, cell: usize) -> usize {
-    let is_under = |other: &u32| (*other as usize) < cell;
-    let (mut low, mut high, mut stride) = (guess, guess, 1);
-    while listed.get(high).is_some_and(is_under) {
-        (low, high, stride) = (high + 1, (high + stride).min(listed.len()), 2 * stride);
-    }
-    while low > 0 && !is_under(&listed[low - 1]) {
-        (high, low, stride) = (low - 1, low.saturating_sub(stride), 2 * stride);
-    }
-    low + listed[low..high].partition_point(is_under)
 }
 
 /// What a cell loses through one of the tile's fixed faces.

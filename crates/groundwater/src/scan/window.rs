@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::Beside;
+use super::{Beside, Directory};
 use crate::{
     PAGE, Packed, Pages, Tile,
     laws::{either, lesser},
@@ -17,6 +17,8 @@ pub struct Window {
     pub switching: Vec<usize>,
     /// So many layers from the top include those, and no water leaves them through an inactive cell.
     pub switching_depth: usize,
+    /// Of the leaks, the boundaries, the evapotranspiration and the supports.
+    pub directories: [Directory; 4],
     columns: Vec<Range<usize>>,
     runs: Vec<Vec<Run>>,
     /// That of the cell of each of the tile's boundaries.
@@ -59,7 +61,9 @@ impl Window {
         let is_present = |roles: &[u8]| roles.iter().fold(0, |any, role| any | role) != Role::Inactive as u8;
         let pages = |layer| Pages::new(&Vec::from_iter(tile.roles[tile.layer(layer)].chunks(PAGE).map(is_present)));
         let (present, weakest_links) = ((0..tile.layers).map(pages).collect(), weakest_links(tile, beside));
-        Self { rows, switching, switching_depth, columns, runs, weakest_links, present }
+        let lists = [&tile.leaks.cell, &tile.boundaries.cell, &tile.evapotranspiration.cell, &tile.supports.cell];
+        let directories = lists.map(|listed| Directory::new(listed));
+        Self { rows, switching, switching_depth, directories, columns, runs, weakest_links, present }
     }
 
     /// Those in one row of the whole grid.
