@@ -230,7 +230,7 @@ fn a_scan_finds_the_losses_and_slopes_of_the_rows() {
         let (beside, count) = (tile.columns.beside(), tile.columns.len());
         let compact = Beside::new(&tile.columns);
         let window = Window::new(&tile, &compact, tile.columns.rows(), 0..u32::MAX);
-        let (mut scan, mut rows) = (Scan::new(&tile, &window, &withdrawals), Rows::new(&tile, &beside, &withdrawals));
+        let (mut scan, mut rows) = (Scan::new(&tile, &window, &withdrawals), Rows::new(&tile, &compact, &withdrawals));
         let (mut singles, mut seen) = (Singles::new(&tile, &compact, &window, &withdrawals), 0);
         for _ in 0..=window.rows.len() {
             let strip = scan.advance(|strip| {

@@ -2,7 +2,10 @@
 
 use freewheel_model::{
     BlockId, Cutting, Gallery, Patch,
-    groundwater::tile::{Boundary, Rows, Tile},
+    groundwater::{
+        Beside,
+        tile::{Boundary, Rows, Tile},
+    },
 };
 
 #[test]
@@ -14,7 +17,7 @@ fn a_tile_has_the_rows_of_its_patch() {
         let patch = Patch::decode(stored.with_values(stored.sparse().values.to_vec()).encode()).unwrap();
         assert!(stored.stored_tile().is_some() && patch.stored_tile().is_none());
         let (tile, withdrawals) = patch.tile(layout.grid.unwrap()).expect(name);
-        let (beside, count, mut points) = (tile.columns.beside(), tile.columns.len(), vec![0; tile.cells()]);
+        let (beside, count, mut points) = (Beside::new(&tile.columns), tile.columns.len(), vec![0; tile.cells()]);
         tile.for_each_point(|cell, point| points[cell] = point as u32);
         let mut rows = Rows::new(&tile, &beside, &withdrawals);
         tile.for_each_point(|cell, point| {

@@ -2,6 +2,7 @@
 
 use crate::tile::{Columns, NO_COLUMN};
 
+#[derive(Debug)]
 pub struct Beside {
     /// The lower bits of two numbers for each column. One is twice the way back to the north, plus 1 if there is a column to the
     /// west. The other is the same for the south and the east. A way of 0 leads to none.

@@ -6,6 +6,7 @@ use std::ops::Range;
 use super::{NO_COLUMN, Role, Tile, WaterTable, Withdrawals};
 use crate::{
     Packed,
+    scan::Beside,
     terms::{Beyond, Extent, Term},
 };
 
@@ -47,7 +48,7 @@ impl Equation {
 pub struct Rows<'a> {
     tile: &'a Tile,
     withdrawals: &'a Withdrawals,
-    beside: &'a [[u32; 4]],
+    beside: &'a Beside,
     roles: &'a [u8],
     faces: [&'a Packed; 3],
     /// The cells of each list.
@@ -65,8 +66,7 @@ const FIXED_FACES: usize = 5;
 const WITHDRAWALS: usize = 6;
 
 impl<'a> Rows<'a> {
-    /// `beside` is that of the tile's [columns](super::Columns::beside).
-    pub fn new(tile: &'a Tile, beside: &'a [[u32; 4]], withdrawals: &'a Withdrawals) -> Self {
+    pub fn new(tile: &'a Tile, beside: &'a Beside, withdrawals: &'a Withdrawals) -> Self {
         let Tile { held, leaks, boundaries, evapotranspiration, supports, fixed_faces, .. } = tile;
         Self {
             tile,
@@ -90,11 +90,9 @@ impl<'a> Rows<'a> {
     /// That of a cell which has an equation here.
     #[inline]
     pub fn equation(&mut self, layer: usize, column: usize) -> Equation {
-        let (tile, count, [east, south, below]) = (self.tile, self.beside.len(), self.faces);
-        let (cell, mut row) = (layer * count + column, Equation::default());
-        let side = |side: usize| {
-            Some(self.beside[column][side]).filter(|&it| it != NO_COLUMN).map(|it| layer * count + it as usize)
-        };
+        let (tile, count, [east, south, below]) = (self.tile, self.beside.count(), self.faces);
+        let (cell, beside, mut row) = (layer * count + column, self.beside.of(column), Equation::default());
+        let side = |side: usize| Some(beside[side]).filter(|&it| it != NO_COLUMN).map(|it| layer * count + it as usize);
         let is_active = |cell: &usize| self.roles[*cell] != Role::Inactive as u8;
         let above = (0..layer).rev().map(|layer| layer * count + column).find(is_active);
         for (face, other, conductances) in [(0, side(0), south), (1, side(1), east), (2, above, below)] {
@@ -134,7 +132,7 @@ impl<'a> Rows<'a> {
     /// Calls `visit` with each term of a cell that [has any](Role::has_terms).
     #[inline]
     pub fn terms(&mut self, layer: usize, column: usize, row: &Equation, mut visit: impl FnMut(Term)) {
-        let (tile, first, table) = (self.tile, layer * self.beside.len(), self.layers[layer].0);
+        let (tile, first, table) = (self.tile, layer * self.beside.count(), self.layers[layer].0);
         let (cell, fixed_faces) = (first + column, self.find(FIXED_FACES, layer, first + column));
         let own = table.map_or(Extent::new(f64::NEG_INFINITY, 1.0), |table| table.extent(column));
         let is_convertible = |extent: Extent| extent.bottom > f64::NEG_INFINITY;

@@ -12,6 +12,7 @@ use std::{
     ops::Range,
 };
 
+use freewheel_groundwater::scan::Beside;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -145,8 +146,8 @@ impl<'a> IslandSearch<'a> {
     }
 
     /// Each own cell's label, unless its head is fixed, and each label's piece, unless that is anchored.
-    fn label(&self, beside: &[[u32; 4]]) -> (Vec<u32>, Vec<Option<usize>>) {
-        let (tile, count, own_rows) = (self.tile, beside.len(), self.patch.within[0]);
+    fn label(&self, beside: &Beside) -> (Vec<u32>, Vec<Option<usize>>) {
+        let (tile, count, own_rows) = (self.tile, beside.count(), self.patch.within[0]);
         let roles = &*tile.roles;
         let own =
             Vec::from_iter(tile.columns.first_points.iter().enumerate().filter(|it| *it.1 < own_rows).map(|it| it.0));
@@ -156,7 +157,7 @@ impl<'a> IslandSearch<'a> {
         for first in (0..tile.layers).map(|layer| layer * count) {
             let [east, south, below] = [&tile.east, &tile.south, &tile.below].map(|it| it.part(first..first + count));
             for &column in own.iter().filter(|&&column| roles[first + column] > Role::Fixed as u8) {
-                let (cell, [north, west, ..]) = (first + column, beside[column]);
+                let (cell, [north, west, ..]) = (first + column, beside.of(column));
                 let across = |other: u32, faces: &[f64]| match first + other as usize {
                     cell if other != NO_COLUMN && faces[other as usize] != 0.0 => labels[cell],
                     _ => NO_LABEL,
@@ -182,13 +183,13 @@ impl<'a> IslandSearch<'a> {
 
     /// `own` is where the block lies, and `initial_head` gives that of a cell or what stands for it.
     pub fn loose_pieces(&self, own: &Tile, rhs: &[f64], initial_head: impl Fn([u32; 3]) -> f64) -> Vec<LoosePiece> {
-        let (tile, beside) = (self.tile, self.tile.columns.beside());
-        let (labels, roots) = self.label(&beside);
+        let (tile, beside) = (self.tile, &**self.patch.beside().expect("only a tile is searched"));
+        let (labels, roots) = self.label(beside);
         if roots.iter().all(Option::is_none) {
             return Vec::new();
         }
         let (_, withdrawals) = self.patch.stored_tile().expect("only a tile is searched");
-        let (mut rows, mut pieces, mut terms) = (Rows::new(tile, &beside, withdrawals), BTreeMap::new(), Vec::new());
+        let (mut rows, mut pieces, mut terms) = (Rows::new(tile, beside, withdrawals), BTreeMap::new(), Vec::new());
         let mut rivers = BTreeMap::<usize, (f64, f64)>::new();
         for it in tile.boundaries.iter().filter(|it| it.conductance > 0.0 && it.floor < it.stage) {
             if let Some(&Some(root)) = roots.get(labels[it.cell as usize] as usize) {
@@ -197,7 +198,7 @@ impl<'a> IslandSearch<'a> {
             }
         }
         tile.for_each_active(|layer, at, point| {
-            let index = layer * beside.len() + at;
+            let index = layer * beside.count() + at;
             let Some(&Some(root)) = roots.get(labels[index] as usize) else { return };
             let [row, column] = tile.columns.place(at);
             // Most pieces with a river are mainland, and only their sums are wanted.

@@ -20,7 +20,8 @@ mod unstructured;
 pub use balance::Balance;
 pub use fixed::FixedHeads;
 pub use freewheel_groundwater::{
-    Budget, Cell, Direction, Exchange, Face, Flaw, Flow, Formulation, Packed, Reservoir, Storage, Stress, tile,
+    Budget, Cell, Direction, Exchange, Face, Flaw, Flow, Formulation, Packed, Reservoir, Storage, Stress, scan::Beside,
+    tile,
 };
 pub use inactive::InactiveRows;
 pub use islands::{IslandMark, IslandSearch, LoosePiece};

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use freewheel_groundwater::{
     Exchange, Tile,
+    scan::Beside,
     terms::{Beyond, Extent, Groundwater, Term},
     tile::{
         Boundary, Columns, Evapotranspiration, FixedFace, HeldCell, Role, Rows, Stores, Support, WaterTable,
@@ -43,7 +44,7 @@ impl Patch {
 
     /// Whether a tile gives these very terms, in any order.
     fn is_read_from(&self, tile: &Tile, withdrawals: &Withdrawals, cells: &[u32]) -> bool {
-        let (beside, count) = (tile.columns.beside(), tile.columns.len());
+        let (beside, count) = (Beside::new(&tile.columns), tile.columns.len());
         let (mut rows, mut equations, mut read) = (Rows::new(tile, &beside, withdrawals), self.equations(), Vec::new());
         (0..self.stored_rows()).all(|point| {
             let Some((_, given)) = equations.at(point).nonlinear else { return true };

@@ -30,7 +30,7 @@ pub use variation::Variation;
 
 use std::sync::Arc;
 
-use freewheel_groundwater::{Tile, tile::Withdrawals};
+use freewheel_groundwater::{Tile, scan::Beside, tile::Withdrawals};
 
 use crate::{
     BlockId, Remedy, Slab,
@@ -105,6 +105,11 @@ impl Patch {
     /// The tile of an aquifer and what is withdrawn from it, if those are its very equations. See also [`tile`](Self::tile).
     pub fn stored_tile(&self) -> Option<(&Arc<Tile>, &Withdrawals)> {
         self.tile_rows().map(|rows| (&rows.tile, &rows.withdrawals))
+    }
+
+    /// The neighbours of that tile's columns, which all its readers share.
+    pub fn beside(&self) -> Option<&Arc<Beside>> {
+        self.tile_rows().map(|rows| rows.points.beside())
     }
 
     pub(crate) fn tile_rows(&self) -> Option<&Arc<TileRows>> {

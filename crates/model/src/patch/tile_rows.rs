@@ -7,6 +7,7 @@ use std::{
 
 use freewheel_groundwater::{
     Exchange, Tile,
+    scan::Beside,
     terms::Groundwater,
     tile::{Boundary, Equation, NO_COLUMN, Role, Rows, Withdrawal, Withdrawals},
 };
@@ -44,7 +45,7 @@ pub(crate) struct Points {
     /// How many points have rows, and how many there are.
     pub rows: u32,
     pub count: u32,
-    beside: OnceLock<Vec<[u32; 4]>>,
+    beside: OnceLock<Arc<Beside>>,
 }
 
 impl Points {
@@ -100,8 +101,8 @@ impl Points {
             .map(move |(&column, end)| (places[column as usize], first_points[column as usize]..end))
     }
 
-    fn beside(&self) -> &[[u32; 4]] {
-        self.beside.get_or_init(|| self.tile.columns.beside())
+    pub fn beside(&self) -> &Arc<Beside> {
+        self.beside.get_or_init(|| Beside::new(&self.tile.columns).into())
     }
 }
 
@@ -257,7 +258,10 @@ impl TileRows {
             top: points.grid.top(row, x),
             layers: points.active_layers(column as usize).fold(0, |bits, layer| bits | 1 << layer),
             points: [cells.start, cells.end],
-            beside: points.beside()[column as usize].map(|other| ranks.get(other as usize).copied().unwrap_or(other)),
+            beside: points
+                .beside()
+                .of(column as usize)
+                .map(|other| ranks.get(other as usize).copied().unwrap_or(other)),
         };
         let (mut cursor, mut values) = (self.cursor(), values.iter());
         let stencil = |point| {
@@ -281,7 +285,7 @@ pub struct TileCursor<'a> {
     points: &'a Points,
     roles: &'a [u8],
     first_points: &'a [u32],
-    beside: &'a [[u32; 4]],
+    beside: &'a Beside,
     rows: Rows<'a>,
     /// The column that was last read, as its place in order of points, and its first point.
     rank: usize,
@@ -313,7 +317,7 @@ impl TileCursor<'_> {
         self.row(point);
         let ((layer, row), column) = (&self.read, self.points.order[self.rank] as usize);
         self.terms.clear();
-        if self.roles[layer * self.beside.len() + column] >= Role::Confined as u8 {
+        if self.roles[layer * self.beside.count() + column] >= Role::Confined as u8 {
             self.rows.terms(*layer, column, row, |term| term.write(&mut self.terms));
         }
         (&self.columns[..row.entries().len()], row.entries(), &self.terms)
@@ -327,8 +331,8 @@ impl TileCursor<'_> {
     fn seek(&mut self, point: u32) {
         let is_next = !self.cells.is_empty() && point - self.first.min(point) == self.cells.len() as u32;
         self.rank = if is_next { self.rank + 1 } else { self.points.rank(point) };
-        let (column, count) = (self.points.order[self.rank] as usize, self.beside.len());
-        let sides = self.beside[column].map(|other| if other == NO_COLUMN { column } else { other as usize });
+        let (column, count) = (self.points.order[self.rank] as usize, self.beside.count());
+        let sides = self.beside.of(column).map(|other| if other == NO_COLUMN { column } else { other as usize });
         let mut across = sides.map(|other| self.first_points[other]);
         self.first = self.first_points[column];
         self.cells.clear();

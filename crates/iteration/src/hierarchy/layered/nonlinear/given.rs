@@ -14,6 +14,7 @@ const SLACK: f32 = 1.0 / 32.0;
 pub(super) struct Given {
     pub zones: Vec<Zone>,
     pub ground: Vec<f32>,
+    /// These are empty, and so is what their levels follow, unless a water table changes them.
     pub east: Vec<f32>,
     pub south: Vec<f32>,
     /// How hard the ground holds a cell's surroundings, which is no harder than its links allow.
@@ -50,12 +51,21 @@ pub(super) struct Room {
     growths: Vec<f32>,
 }
 
+impl Room {
+    /// For so many cells, with no links yet.
+    pub fn prepare(&mut self, cells: usize) {
+        self.links.clear();
+        [&mut self.links, &mut self.further, &mut self.growths].into_iter().for_each(|room| room.resize(cells, 0.0));
+    }
+}
+
 impl Given {
     /// With no ground, as a frame is set up.
     pub fn new(zones: Vec<Zone>, east: Vec<f32>, south: Vec<f32>, stretches: &[Stretch]) -> Self {
         let count = zones.len();
-        let [stale_holds, stale_links] =
-            [(); 2].map(|()| Staleness::new(stretches, count, |it| zones[it] != Zone::Absent));
+        let new = |stretches, count| Staleness::new(stretches, count, |it| zones[it] != Zone::Absent);
+        let (stale_holds, stale_links) =
+            (new(stretches, count), new(if east.is_empty() { &[] } else { stretches }, east.len()));
         let (ground, holds, relapses) = (vec![0.0; count], vec![0.0; count], vec![Relapses::default(); count]);
         let mut given =
             Self { zones, ground, east, south, holds, relapses, stale_holds, stale_links, has_switched_on: false };
@@ -71,7 +81,7 @@ impl Given {
     pub fn handle_revision(&mut self, stretches: &[Stretch], follows_links: bool) {
         self.has_switched_on = false;
         self.stale_holds.follow(stretches, |column| self.holds[column]);
-        if follows_links {
+        if follows_links && !self.east.is_empty() {
             let links = |it: usize| if self.zones[it] == Zone::Absent { 0.0 } else { self.east[it] + self.south[it] };
             self.stale_links.follow(stretches, links);
         }
@@ -119,22 +129,16 @@ impl Given {
             }
         }
         let (first, Room { links, further, growths }) = (stretches[0].columns().start, room);
-        links.clear();
-        [&mut *links, further, growths].into_iter().for_each(|room| room.resize(marks.len(), 0.0));
         take(links, &mut self.east[first..], marks, found[0]);
         take(links, &mut self.south[first..], marks, found[1]);
-        if !found[0].is_empty() {
-            compare(
-                further,
-                growths,
-                marks,
-                [&self.stale_links.followed[first..], links, &self.east[first..], &self.south[first..]],
-            );
-            for (&stretch, part) in
-                stretches.iter().map(|it| (it, it.columns().start - first..it.columns().end - first))
-            {
-                self.stale_links.note(stretch, &further[part.clone()], &growths[part]);
-            }
+        compare(
+            further,
+            growths,
+            marks,
+            [&self.stale_links.followed[first..], links, &self.east[first..], &self.south[first..]],
+        );
+        for (&stretch, part) in stretches.iter().map(|it| (it, it.columns().start - first..it.columns().end - first)) {
+            self.stale_links.note(stretch, &further[part.clone()], &growths[part]);
         }
     }
 
