@@ -130,6 +130,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [routes.md](routes.md) | Why two routes were slower than MODFLOW, and what still is |
 | [variations.md](variations.md) | Other boundaries and properties as a job's forcing, and what members observe |
 | [stored-tiles.md](stored-tiles.md) | Storing the aquifer and not its rows, with its forcing apart |
+| [packed-tiles.md](packed-tiles.md) | Nothing for absent cells, float32 where it is exact, and what else real ground held |
 | [crossings.md](crossings.md) | Crossings outside the iteration: a night that begins before it is submitted, witnesses, and the last call |
 | [simulations.md](simulations.md) | Time steps that outlive their client, and cost a right-hand side each |
 | [one-series-machine.md](one-series-machine.md) | Batches, steps and simulations as one state machine in the coordinator, and how a simulation grows |

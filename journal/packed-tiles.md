@@ -1,0 +1,38 @@
+# Packed tiles: nothing for absent cells
+
+**The problem.** Two billion cells of real ground needed 560 bytes a cell, and had room for about 400. A heap profile of `freewheel solve` on Europe at its peak put
+215 bytes a cell in the stored tile, 72 in the slopes, and 50 in tables of neighbours and second checks. Europe's cover is absent from 89% of the columns, and each absent cell
+took as much as a present one. Its two drains in every column took 31 bytes each, though their numbers came as float32. And upstream weighting reads no half resistances, which took 32.
+
+## The options
+
+| Option | Bytes a column of Europe's tile, by count | Verdict |
+| --- | --- | --- |
+| Drop the halves, and keep a whole array as float32 if that is exact | 146 | Few readers change, but absent cells still cost |
+| **The same, and leave out pages of 16 numbers that hold only a filler** | **107** | Built, as `Packed`. One type, which any array may use |
+| Store `k`, tops and bottoms, and make the faces in each sweep | About 85 | The same bits need the cells' widths at every random read, and four divisions a cell |
+| Keep a packed tile, and unpack the whole block for each sweep | 107, and 215 for each thread | No reader changes. But `solve` has a thread for each block, and would gain nothing |
+| Dense boundaries as planes, one for each rank | 8 less | A list's order is the order of the tally's sum, and of stored differences. Narrow lists save most of it |
+
+A packed array gives back the very bits, so the equations, the tally and its bound on rounding are as they were. A plain array is stored as before, so old tiles open in place
+and encode to the same bytes. A stored difference is still one of plain arrays. Solved in turns, Europe, India and the province ended at the same residual to seven digits.
+
+## What each change gains
+
+The peak of the heap in bytes a cell, at two million cells in 8 blocks that are solved in turns, with one thread.
+
+| | Europe | Confined | India | Province |
+| --- | --- | --- | --- | --- |
+| Before | 574 | 449 | 297 | 196 |
+| Packed tile; slopes, inflows and floors only round the cells that have any | 440 | 379 | 260 | 186 |
+| One table of neighbours, of 4 bytes a column for 20; no faces among a confined layer's slopes; pages only if a third can go | 426 | 348 | 255 | 187 |
+| *The stored tile and its right-hand side alone: before; after* | 224; 122 | 140; 98 | 116; 80 | 72; 66 |
+
+In `freewheel solve` every block is made at once, so the load's own peak counts too. Assembly now reads each cell once for its faces and its water table, sorts no list, and holds the store's
+boundaries packed. With 32 threads on two million cells, the resident size at the end of the load fell from 950 bytes a cell to 430, with the packing.
+
+## Wrong guesses
+
+- **That skipping the absent cover would halve the scans.** Faces, drifts and slopes fell by a third, and unpacking rows took it back. The pages of a ragged cover are 45% of all, for 11% of the cells.
+- **That a random read of a packed array is nearly free.** With one path for all forms the province's set-up and strays took 20 to 60% longer. A plain array now has a path of its own, and the province's faces stay plain.
+- **That the job's memory was the sweeps'.** One cell at rest made the tally build 16 bytes a column of neighbours for good, and the search for dry wells opened and checked every block again.
