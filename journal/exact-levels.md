@@ -48,6 +48,21 @@ The rule is now three obstacle problems, each with one solution. That changes on
 One model had no reference. The largest error was 0.19 mm. So the cascades meet the mark of 1% refused, and **the rough ground does not**, which makes the script's status 1.
 Most refusals ran out of time. In those that were traced, Newton's steps wander on the tiny grid, before any survey or from one of heads that were far from a solution. In two (seeds 10,149 and 11,325) the exact solve failed, which was not traced.
 
+### Fewer refusals
+
+Seeds 10,000 to 10,239, with 5 s for each job on three loaded cores. No run was wrong. Each row is one pass, so a difference of two or three may be chance.
+
+| | Refused in one block, of 240 | In several, of 240 |
+| --- | --- | --- |
+| Before | 5 | 16 |
+| Models of up to 256 cells turn to the last resort after 30 of Newton's steps in any cut, and a survey does not reset that count. Ways out of a body are ranked by when they would spill | 4 | 9 |
+| Nor do such models first try another start | 3 | 8 |
+
+The rough patches are too narrow for the nonlinear tiers. Newton's steps wandered on them, while the last resort took 11 to 189 sweeps on three that were traced. Their refusals fell from 14 to 4 of 120, and the cascades' went from 7 to 7 of 360.
+**So at this limit neither meets the mark of 1%.** Seed 10,149 is still not solved exactly.
+
+In seed 10,002 the spanning tree had kept the way over a level ridge that lay beside the pumped cell. The body rose until that spilled, when its injected cell was 0.4 m over the ridge, and so flooded the next hollow in every round.
+
 ## What it costs
 
 | Model | Before | After |

@@ -64,7 +64,7 @@ def test_a_confined_pocket_in_a_cascade_stands_at_its_brink_whatever_the_timing(
         # From this guess the methods may diverge, long before any survey. That is a refusal, and no wrong level.
         with contextlib.suppress(freewheel.NotCertified):
             certified.append(freewheel.solve(store, blocks=1, x0=np.full(len(truth), 35.0), time_limit_s=30).x)
-    assert len(certified) >= 15 and abs(np.array(certified) - truth).max() < 1e-3
+    assert len(certified) >= 24 and abs(np.array(certified) - truth).max() < 1e-3
 
 
 @pytest.mark.parametrize(

@@ -126,6 +126,10 @@ pub(crate) fn is_within_polishing(residual: &Residual) -> bool {
     !has_left_the_floor(residual) && residual.relative_to_rhs() < 1e-6
 }
 
+pub(crate) fn lacks_only_budgets(residual: &Residual, demands: &[Demand]) -> bool {
+    demands.iter().filter(|demand| !residual.meets(**demand)).map(|it| it.on == Quantity::Imbalance).min() == Some(true)
+}
+
 /// Whether only the equilibrated residual misses, and is small. Multigrid may have left the rounding of large rows in small ones.
 /// At the floor, those are also what a bound on the error waits for.
 pub(crate) fn lacks_little_in_small_rows(residual: &Residual, demands: &[Demand]) -> bool {

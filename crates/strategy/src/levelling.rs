@@ -4,14 +4,14 @@
 //! a [`Survey`] of it. If that moves no head, the run shows the same vector again, and only then may it be certified. Otherwise the run
 //! solves the equations with the water where the survey has put it, and its answer is surveyed in turn.
 
-use freewheel_certificate::{Demand, Norm, Quantity, Residual};
+use freewheel_certificate::{Demand, Norm, Residual};
 use freewheel_iteration::{Method, NEAR, Round, Scales, Survey};
 use freewheel_model::{Slab, groundwater::Verdict};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Aim, Checkpoint, Next, Strategy,
-    hopeless::{has_met_the_floor, is_all_rounding},
+    hopeless::{has_met_the_floor, is_all_rounding, lacks_only_budgets},
     solving::from_scratch,
     strategy::SWITCHES_HAVE_TURNED,
 };
@@ -102,8 +102,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
     }
 
     pub(crate) fn cause_to_survey(&self, residual: &Residual, demands: &[Demand]) -> Option<Cause> {
-        let missed = || demands.iter().filter(|demand| !residual.meets(**demand));
-        match missed().next().is_none() {
+        match demands.iter().all(|&demand| residual.meets(demand)) {
             _ if is_on_its_way(residual) => None,
             true => self.is_unlevelled(residual).then_some(Cause::Passing),
             // More is asked now than when it was surveyed, and the run would only go on showing it.
@@ -111,9 +110,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
             false if self.is_held_amiss(residual) && self.has_trickle_gathered(residual) => Some(Cause::Restless),
             false if self.is_held_amiss(residual) || gap_at_an_anchor(residual).is_some() => Some(Cause::HeldAmiss),
             false if has_floated_off(residual) && self.is_unlevelled(residual) => Some(Cause::Solved),
-            false if missed().all(|it| it.on == Quantity::Imbalance) && self.may_close_a_budget(residual) => {
-                Some(Cause::Solved)
-            }
+            false if lacks_only_budgets(residual, demands) && self.may_close_a_budget(residual) => Some(Cause::Solved),
             false => self.is_restless(residual).then_some(Cause::Restless),
         }
     }
@@ -217,7 +214,10 @@ impl<V: Copy + PartialEq> Strategy<V> {
         let needs_finest_centre = self.chances.needs_finest_centre;
         self.chances.renew();
         self.chances.needs_finest_centre = needs_finest_centre;
-        self.turn_to(Aim::Solution)
+        // Steps that wander call for survey after survey, which must not keep the job from its last resort.
+        let (steps, next) = (self.newton.steps_above_the_floor, self.turn_to(Aim::Solution));
+        self.newton.steps_above_the_floor = steps;
+        next
     }
 }
 

@@ -22,6 +22,8 @@ const PATIENCE: u32 = 20;
 /// Where a water table thins, the slopes are Picard's, and the steps may gain just enough to go on for ever. The last resort has the true
 /// derivatives, and solves a model of one block and so many rows at once. So that is given up to it after so many steps above the floor.
 const FEW_ROWS: u64 = 10_000;
+/// With so few, each patch has most of the model however it is cut.
+const VERY_FEW_ROWS: u64 = 256;
 const MOST_STEPS_ON_FEW_ROWS: u32 = 30;
 /// At the floor a lucky step may count as progress, but none falls to this part.
 const STRIDE: f64 = 0.25;
@@ -38,7 +40,7 @@ fn has_blown_up(residual: &Residual) -> bool {
 
 pub(crate) struct Newton {
     least_norm: f64,
-    steps_above_the_floor: u32,
+    pub steps_above_the_floor: u32,
     pub futile_steps: u32,
     /// The norm after the latest stride, and the steps since.
     stride_norm: f64,
@@ -105,11 +107,16 @@ impl<V: Copy + PartialEq> Strategy<V> {
 
     /// Starts the next step from its origin.
     fn step_on(&mut self) -> Next {
-        let is_small_aquifer =
-            self.layout.is_water_balance() && self.layout.blocks.len() == 1 && self.layout.active() <= FEW_ROWS;
+        let few = if self.layout.blocks.len() == 1 { FEW_ROWS } else { VERY_FEW_ROWS };
+        let is_small_aquifer = self.layout.is_water_balance() && self.layout.active() <= few;
         let can_step_down = is_small_aquifer && self.stage.aim.is_solution() && !self.methods_left().is_empty();
         let creeps = can_step_down && self.newton.steps_above_the_floor >= MOST_STEPS_ON_FEW_ROWS;
-        if self.newton.goes_on() && !creeps { self.restart(true) } else { self.condemn(Self::leave_steps) }
+        match self.newton.goes_on() && !creeps {
+            true => self.restart(true),
+            // Another start would cost more than all of the last resort.
+            false if can_step_down && self.layout.active() <= VERY_FEW_ROWS => self.condemn(Self::turn_to_last_resort),
+            false => self.condemn(Self::leave_steps),
+        }
     }
 
     /// Newton's steps have no safeguard, and their slopes are wrong behind a capped face and on dry ground. So where an aquifer's job
@@ -123,9 +130,10 @@ impl<V: Copy + PartialEq> Strategy<V> {
     }
 
     fn leave_steps(&mut self) -> Next {
-        if let Some(next) = self.start_elsewhere().or_else(|| self.settle_by_continuation()) {
-            return next;
-        }
+        self.start_elsewhere().or_else(|| self.settle_by_continuation()).unwrap_or_else(|| self.turn_to_last_resort())
+    }
+
+    fn turn_to_last_resort(&mut self) -> Next {
         match self.methods_left().last().copied() {
             // Every method but the last would take the same steps.
             Some(last) => {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use freewheel_certificate::{Criterion, Demand, Residual, Tolerance};
+use freewheel_certificate::{Criterion, Demand, Quantity, Residual, Tolerance};
 use freewheel_iteration::Method;
 use freewheel_model::{Hash, Layout};
 
@@ -40,6 +40,8 @@ pub struct Strategy<V> {
     pub(crate) newton: Newton,
     pub(crate) diagnosis: Diagnosis,
     pub(crate) shown_target: Option<Target>,
+    /// The latest snapshot missed nothing but a water budget.
+    pub(crate) awaits_budget: bool,
     /// Those of all the job's earlier runs.
     pub(crate) earlier_sweeps: f64,
     pub(crate) news: Vec<String>,
@@ -73,6 +75,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
             newton: Newton::default(),
             diagnosis: Diagnosis::default(),
             shown_target: None,
+            awaits_budget: false,
             earlier_sweeps: 0.0,
             news: Vec::new(),
         }
@@ -268,9 +271,22 @@ impl<V: Copy + PartialEq> Strategy<V> {
             && self.findings.best.is_some_and(|best| hopeless::is_beyond_luck(&best, self.criterion().demands(&best)))
     }
 
+    /// Whether the blocks' own residuals can tell which of them have done their part. An open budget may be under the rounding of all.
+    pub fn lets_blocks_rest(&self) -> bool {
+        !self.awaits_budget
+    }
+
+    /// Whether the nonlinear tiers have stopped closing the budget that is all they lack. The norm is then rounding, and shows nothing of that.
+    fn leaves_a_budget_open(&mut self, residual: &Residual, demands: &[Demand]) -> bool {
+        let budgets = demands.iter().copied().filter(|demand| self.awaits_budget && demand.on == Quantity::Imbalance);
+        let budgets = Vec::from_iter(budgets);
+        self.must_make_headway() && self.supervisor.stays_rough_near_the_floor(residual, &budgets)
+    }
+
     /// The verdict on the run's method. `fallback_norm` is about the residual of the vector that it would go back to.
     pub(crate) fn supervise(&mut self, residual: &Residual, demands: &[Demand], fallback_norm: f64) -> Verdict {
         self.shown_target = Target::shown_by(residual, demands).or(self.shown_target);
+        self.awaits_budget = hopeless::lacks_only_budgets(residual, demands);
         let lacks_little = self.layout.nonlinear.is_none() && hopeless::lacks_little_in_small_rows(residual, demands);
         // Where the large rows are all rounding, the worst of them moves about though the small ones stand still.
         let worst_row = if lacks_little && hopeless::has_met_the_floor(residual) { 0 } else { residual.worst_row };
@@ -300,6 +316,8 @@ impl<V: Copy + PartialEq> Strategy<V> {
             && (self.has_a_second_choice() || self.must_make_headway())
             && hopeless::has_left_the_floor(residual);
         let verdict = if verdict == Verdict::CarryOn && is_crawling { Verdict::Crawling } else { verdict };
+        let is_stuck = verdict == Verdict::CarryOn && self.leaves_a_budget_open(residual, demands);
+        let verdict = if is_stuck { Verdict::Stalled(residual.norm) } else { verdict };
         let is_going_well = matches!(verdict, Verdict::CarryOn | Verdict::Rough) && !self.is_worried();
         let is_floor_sound =
             hopeless::has_met_the_floor(residual) && !residual.may_have_run_away() && residual.open_island().is_none();

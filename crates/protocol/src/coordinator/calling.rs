@@ -29,7 +29,8 @@ impl Coordinator {
         let target = run.job.strategy.target();
         run.timing.equilibrated_limit = run.equilibrated_limit(options.tolerance);
         if target.is_known && run.order.method.lets_blocks_rest() {
-            run.timing.aim_at(target.norm, run.layout.active());
+            let limit = if run.job.strategy.lets_blocks_rest() { target.norm } else { 0.0 };
+            run.timing.aim_at(limit, run.layout.active());
         }
         let status_share =
             run.timing.named_share(now, &options).or(run.job.strategy.is_in_doubt().then_some(TROUBLED_STATUS_SHARE));

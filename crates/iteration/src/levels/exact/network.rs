@@ -147,9 +147,13 @@ impl Network {
         let is_needed = |at: usize| at == outside || bodies[at].is_fed || bodies[at].turnover > 0.0;
         let ends = |edge: &Edge| [edge.from, edge.to.unwrap_or(outside)];
         let is_way = |edge: &Edge| !matches!(edge.law, Law::Support { .. } | Law::Ramp { .. });
-        let level = |edge: &Edge| match edge.rows[1].filter(|_| edge.to.is_none()) {
-            Some(_) => edge.law.level().max(edge.base[1]),
-            None => edge.law.level(),
+        // A body's heads differ, and it rises as a whole. So a way is as much higher as its cell is under the body's highest.
+        let heads = |edge: &Edge| ends(edge).into_iter().zip(edge.base).filter(|&(at, _)| at != outside);
+        let mut highest = vec![f64::NEG_INFINITY; outside];
+        edges.iter().flat_map(heads).for_each(|(at, head)| highest[at] = highest[at].max(head));
+        let level = |edge: &Edge| {
+            let beyond = if edge.rows[1].is_some() && edge.to.is_none() { edge.base[1] } else { f64::NEG_INFINITY };
+            edge.law.level().max(beyond) + heads(edge).map(|(at, head)| highest[at] - head).fold(0.0, f64::max)
         };
         let mut ways = Vec::from_iter((0..edges.len()).filter(|&at| is_way(&edges[at])));
         ways.sort_by(|&one, &other| level(&edges[one]).total_cmp(&level(&edges[other])));
