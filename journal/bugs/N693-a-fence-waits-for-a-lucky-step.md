@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: the simulator, on [N66](N66-two-crowded-stories-outlast-their-limits.md)'s seed with its users 4 ms late.
 
-Tests: `crates/strategy/tests/jobs/newton.rs::a_first_fence_that_only_luck_would_find_is_soon_sought_further_out`, `crates/simulator/tests/seeds.rs::no_job_of_that_crowd_waits_long_for_a_lucky_fence`
+Tests: `crates/strategy/tests/jobs/newton.rs::a_first_fence_that_only_luck_would_find_is_soon_sought_further_out`, `crates/simulator/tests/seeds.rs::a_crowd_on_two_slow_machines_ends_within_its_story`
 
 **How it showed.** In `--crowd` 96658840 a wetland's job by `tiers`, with a `max_error` of 0.44, outlasted its user's patience, and was then certified. Alone it takes 31 to 37 s.
 

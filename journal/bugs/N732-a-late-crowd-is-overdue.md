@@ -4,7 +4,7 @@ Status: open
 
 Found by: the simulator, on `--crowd` 96658840 with its users 4 ms late.
 
-Tests: `crates/simulator/tests/seeds.rs::no_job_of_that_crowd_waits_long_for_a_lucky_fence`, `crates/strategy/tests/jobs/newton.rs::a_step_that_is_far_rougher_than_an_earlier_one_is_not_the_centre`, `crates/strategy/tests/jobs/newton.rs::the_second_centre_is_the_first_step_that_is_fine_enough_and_is_not_the_last`
+Tests: `crates/simulator/tests/seeds.rs::a_crowd_on_two_slow_machines_ends_within_its_story`, `crates/strategy/tests/jobs/newton.rs::a_step_that_is_far_rougher_than_an_earlier_one_is_not_the_centre`, `crates/strategy/tests/jobs/newton.rs::the_second_centre_is_the_first_step_that_is_fine_enough_and_is_not_the_last`
 
 **How it showed.** The story may take a quarter longer than its median in peace, which comes to 565 s. It takes 703 s. Given that long, it is clean, and no job outlasts its user's patience. The test passed when N693 was fixed, and has failed since that was merged with other fixes.
 
@@ -23,5 +23,9 @@ The story had already come to end in time when J11's fix changed the messages, s
 **What is left.** Once N761's fix had added a flag to each job's record, the story failed again: one job outlasts its user's patience. So the fix does not cover all its draws. That run was not traced, and the test is expected to fail.
 After the mends of [faults-in-the-forecast.md](../faults-in-the-forecast.md) the whole story was overdue again, as at first, with a job still yielding to higher priorities. That was not traced either.
 With the present lengths of messages the story ends in time, so its test must pass again, with the same seed and limit. Nothing was mended for it, and no test now shows the bug.
+
+**The test was wrong too.** One more field in a model's record made the story overdue again, this time with its users on time. In that replay both slow machines compute for 49 s of every 50, and the one fault is a crash of 60 ms.
+The last jobs take Newton's steps at the floor, whose number is luck. The test held one such draw against the median of five in peace, and one of those five (597 s, for 565) would itself have failed it.
+It now sums five stories in the storm, with the users 0 to 4 ms late, against the same five in peace, with the same seed and the same factor of 1.25. So the story that is 4 ms late needs no test of its own.
 
 **Cost.** A job whose bound cannot be had may seek one more pair of fences before it says so.

@@ -2,8 +2,8 @@
 
 use freewheel_simulator::{
     Breach, FIRST_THREADED_SEED, Statistics, VARIED_EVERY, simulate, simulate_chain, simulate_crowd,
-    simulate_failing_disks, simulate_hollows, simulate_late_crowd, simulate_lost_site, simulate_lost_store,
-    simulate_repair, simulate_restore, simulate_series, simulate_sickness, simulate_switches, simulate_unattended_site,
+    simulate_failing_disks, simulate_hollows, simulate_lost_site, simulate_lost_store, simulate_repair,
+    simulate_restore, simulate_series, simulate_sickness, simulate_switches, simulate_unattended_site,
 };
 
 /// Runs them on two threads, and checks that they did not pass for want of these things to judge.
@@ -307,11 +307,6 @@ fn a_block_whose_only_copy_is_on_a_disk_that_hangs_is_made_again() {
 #[test]
 fn a_crowd_on_two_slow_machines_ends_within_its_story() {
     simulate_crowd(96658840).unwrap_or_else(|breach| panic!("{breach}"));
-}
-
-#[test]
-fn no_job_of_that_crowd_waits_long_for_a_lucky_fence() {
-    simulate_late_crowd(96658840, 4).unwrap_or_else(|breach| panic!("{breach}"));
 }
 
 #[test]

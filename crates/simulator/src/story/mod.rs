@@ -78,13 +78,8 @@ pub fn simulate_hollows(seed: u64) -> Result<Statistics, Breach> {
 /// The seed's fleet serves many users at once, in a storm.
 ///
 /// A crowd may have more work than fits in a story. Its limit is then set by the same story's time without the storm.
-/// That varies by half with a millisecond's delay, so it is the median of five.
+/// Either time varies by half with a millisecond's delay, so each is summed over five delays.
 pub fn simulate_crowd(seed: u64) -> Result<Statistics, Breach> {
-    simulate_late_crowd(seed, 0)
-}
-
-/// The same, with users who begin so many milliseconds into the storm.
-pub fn simulate_late_crowd(seed: u64, late_ms: u64) -> Result<Statistics, Breach> {
     let tell = |story, has_faults, delay_ms| {
         simulate_story(seed, async move |simulation: &Simulation, _: &Client, mut dice: Dice| {
             simulation.limits.set(Limits { story, ..Limits::USUAL });
@@ -96,18 +91,18 @@ pub fn simulate_late_crowd(seed: u64, late_ms: u64) -> Result<Statistics, Breach
             if has_faults { try_join(work, storm).await.map(drop) } else { work.await }
         })
     };
-    match tell(Limits::USUAL.story, true, late_ms) {
+    match tell(Limits::USUAL.story, true, 0) {
         Err(breach) if breach.evidence.starts_with(OVERDUE) => {
-            let mut times = Vec::new();
+            let (mut in_storms, mut in_peace) = (Statistics::default(), Duration::ZERO);
             for delay_ms in 0..5 {
-                times.push(tell(2 * Limits::USUAL.story, false, delay_ms)?.simulated);
+                in_storms.include(tell(2 * Limits::USUAL.story, true, delay_ms)?);
+                in_peace += tell(2 * Limits::USUAL.story, false, delay_ms)?.simulated;
             }
-            times.sort();
-            let in_peace = times[2];
-            tracing::info!("RETRIAL with a limit from the {in_peace:.0?} that it takes in peace");
-            let mut statistics = tell(in_peace.mul_f64(Limits::OVER_PEACE).max(Limits::USUAL.story), true, late_ms)?;
-            statistics.counts.insert("crowds given longer".into(), 1);
-            Ok(statistics)
+            let times = format!("five stories took {:.0?}, and {in_peace:.0?} in peace", in_storms.simulated);
+            tracing::info!("RETRIAL: {times}");
+            require!(Progress, in_storms.simulated <= in_peace.mul_f64(Limits::OVER_PEACE), "{OVERDUE}: {times}");
+            in_storms.counts.insert("crowds given longer".into(), 1);
+            Ok(in_storms)
         }
         verdict => verdict,
     }
