@@ -49,5 +49,5 @@ So the gap between two rings of one slot now goes by the root of the site's unit
 
 ## What is left
 
-A lost worker is mostly its successors' set-up: of 3.2 s from the fault until all have joined, 0.7 is noticing, 1.7 reading and setting up, and 0.8 settling. `--free blocks,uppers` shows what standbys would gain.
+A lost worker is mostly its successors' set-up: of 3.2 s from the fault until all have joined, 0.7 is noticing, 1.7 reading and setting up, and 0.8 settling. [Standbys](standbys.md) have since been built.
 A worker that is slow without showing it in its vitals is not always relieved, and may then hold the last snapshot for 4.4 s. The lost coordinator at full size was not traced.

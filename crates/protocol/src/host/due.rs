@@ -55,7 +55,7 @@ impl Troupe {
         let (work, called_at) = (&self.work, self.iterate_called_at());
         let (round, is_idle) = (self.sweep(), self.residents.values().all(|resident| resident.task.is_none()));
         let sitting_out = round.mul_f64(ROUNDS_SAT_OUT * self.share.stretch()).min(LONGEST_NEGLECT);
-        let begun = self.residents.values().filter(|resident| resident.is_free(work.run.run));
+        let begun = self.at_work().filter(|resident| resident.is_free(work.run.run));
         begun.filter_map(move |resident| {
             let after = |wait: Duration| match resident.stepped_at + wait {
                 worthwhile_at if worthwhile_at <= now => (now, Rank::Fresh),

@@ -27,6 +27,7 @@ mod shedding;
 mod shelf;
 mod spares;
 mod stake;
+mod standby;
 mod task;
 mod threads;
 mod troupe;
@@ -69,8 +70,8 @@ pub(crate) struct Host {
     room: Room,
     /// What it has learnt by [`shedding`], the latest first, with the newest job that it then had, and when it last ran one as old.
     lessons: Vec<(Lesson, JobId, Time)>,
-    /// When it last had blocks to make.
-    making_at: Option<Time>,
+    /// When its memory last went to blocks that it made, or to standbys, for which no job is to blame.
+    excused_at: Option<Time>,
     /// A model that it had no room to read ahead.
     kept_cold: Option<ModelId>,
     drain: Drain,
@@ -126,7 +127,7 @@ impl Host {
             threads: config.threads,
             room: Room::default(),
             lessons: Vec::new(),
-            making_at: None,
+            excused_at: None,
             kept_cold: None,
             drain: Drain::No,
             briefing: Arc::default(),
@@ -244,6 +245,10 @@ impl Host {
         for (&track, assignment) in &briefing.tracks {
             let troupe = self.troupes.entry(track).or_insert_with(|| Troupe::new(assignment.work, self.threads));
             troupe.follow(assignment, mailboxes.of(track));
+            let former = self.briefing.tracks.get(&track).map(|it| &it.standbys_elsewhere);
+            if !assignment.standbys_elsewhere.iter().eq(former.into_iter().flatten()) {
+                mailboxes.of(track).reconsider_all();
+            }
         }
         self.made.retain(|(dataset, _), _| !briefing.live.omits(dataset.0));
         post.discard_dead(&briefing.live);
@@ -263,7 +268,7 @@ impl Host {
             self.shelf.save(name, bytes, mirror, out);
         }
         self.shelf.doubts.poll(now, out);
-        self.making_at = self.is_making().then_some(now).or(self.making_at);
+        self.excused_at = self.is_making().then_some(now).or(self.excused_at);
         let has_changed = std::mem::take(&mut self.changed);
         if has_changed | beat | (lead != self.reported_to) {
             self.troupes.values_mut().for_each(|troupe| troupe.age(now));

@@ -51,7 +51,7 @@ impl Host {
     }
 
     fn pulse(&self, now: Time) -> Pulse {
-        let hosted = self.troupes.values().filter(|troupe| !troupe.residents.is_empty());
+        let hosted = self.troupes.values().filter(|troupe| troupe.at_work().next().is_some());
         let waits = |troupe: &Troupe| {
             let waits = |resident: &Resident| self.shelf.is_loading() || !resident.has_begun(troupe.work.run.run);
             troupe.residents.values().any(waits)
@@ -85,7 +85,7 @@ impl Host {
 impl Troupe {
     fn hosting(&self) -> Hosting {
         let units = self.residents.values().map(|resident| (resident.id, resident.duty.tenure)).collect();
-        Hosting { run: self.ordered(), units }
+        Hosting { run: self.ordered(), units, standbys: self.standbys.keys().copied().collect() }
     }
 
     pub(super) fn pulse(&self, now: Time) -> RunPulse {
@@ -98,7 +98,12 @@ impl Troupe {
         let upper_units = residents.clone().filter(|it| it.id.block().is_none() && it.is_under_way(progress.run));
         let unready = residents.clone().filter(|it| !it.is_set_up).filter_map(|it| it.id.block()).collect();
         let blocks = residents.filter_map(|resident| resident.view(now, progress.run)).collect();
-        RunPulse { progress, upper_units: upper_units.map(|it| it.id).collect(), unready, blocks }
+        let residual = |it: &Resident| match it.has_done_its_part(self.work.ample) {
+            true => (it.id, 0.0),
+            false => (it.id, it.progress.residual_squared.sqrt() as f32),
+        };
+        let settled = self.standbys.values().filter(|it| it.is_under_way(progress.run)).map(residual).collect();
+        RunPulse { progress, upper_units: upper_units.map(|it| it.id).collect(), unready, settled, blocks }
     }
 
     /// The first level of the reduction: the sum over this worker's blocks, once it has them all.

@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     BlobName, Time, TrackId,
-    notice::{Library, Make, RunOrder, SnapshotOrder, Subject},
+    notice::{Duty, Library, Make, RunOrder, SnapshotOrder, Subject},
     post::{Mailbox, Mailboxes},
     worker::Outputs,
 };
@@ -31,7 +31,8 @@ impl Host {
         self.troupes.values_mut().for_each(|troupe| troupe.share.forgive_if_starved(now));
         let queue = self.queue();
         let Some(&(earliest, _)) = queue.first() else {
-            return self.make(now, library).or_else(|| self.check(library)).map(|work| (None, work));
+            let work = self.make(now, library).or_else(|| self.check(library));
+            return work.map(|work| (None, work)).or_else(|| self.warm_a_standby(library, mailboxes, out));
         };
         self.level = earliest;
         let jumpers = self.jumpers(&queue);
@@ -74,11 +75,14 @@ impl Host {
 
     /// The tracks that can go on, each with its clock, the earliest first.
     fn queue(&self) -> Vec<(f64, TrackId)> {
-        let is_blameless = |run: RunOrder| run.culprits().into_iter().all(|it| self.defects.verdict(it).is_none());
-        let sound = self.running().filter(|it| !it.is_shed() && is_blameless(it.work.run));
+        let sound = self.running().filter(|it| self.can_go_on(it));
         let mut queue = Vec::from_iter(sound.map(|it| (it.share.clock(self.level), it.work.run.track)));
         queue.sort_by(|one, other| one.0.total_cmp(&other.0));
         queue
+    }
+
+    pub(super) fn can_go_on(&self, troupe: &Troupe) -> bool {
+        !troupe.is_shed() && troupe.work.run.culprits().into_iter().all(|it| self.defects.verdict(it).is_none())
     }
 
     /// Those of them that may go out of turn.
@@ -116,13 +120,22 @@ impl Host {
         Some((Some((track, unit)), work))
     }
 
-    /// Starts reading the blobs of every unit that has yet to begin the run, and picks one that has them all.
     fn begin(&mut self, track: TrackId, library: &Library, out: &mut Outputs) -> Option<(UnitId, Work)> {
-        let Troupe { work, residents, .. } = self.troupes.get(&track)?;
-        let run = work.run;
+        let troupe = self.troupes.get(&track)?;
+        let unbegun = troupe.at_work().filter(|it| it.task.is_none() && !it.has_begun(troupe.work.run.run));
+        self.begin_one_of(unbegun.map(|it| (it.id, it.duty)).collect(), troupe.work.run, library, out)
+    }
+
+    /// Starts reading the blobs of all these units, and picks one that has them all.
+    pub(super) fn begin_one_of(
+        &mut self,
+        units: Vec<(UnitId, Duty)>,
+        run @ RunOrder { track, .. }: RunOrder,
+        library: &Library,
+        out: &mut Outputs,
+    ) -> Option<(UnitId, Work)> {
         let (layout, mut ready) = (library.layouts.get(&run.model)?, None);
-        for resident in residents.values().filter(|resident| resident.task.is_none() && !resident.has_begun(run.run)) {
-            let (id, duty) = (resident.id, resident.duty);
+        for (id, duty) in units {
             let Some(block) = id.block() else {
                 ready.get_or_insert((id, None));
                 continue;
@@ -145,12 +158,13 @@ impl Host {
         let (id, blobs) = ready?;
         // Jobs on one model hold its rows once.
         let mut peers = self.troupes.values().filter(|troupe| troupe.work.run.rows == run.rows);
-        let shared = peers.find_map(|troupe| troupe.residents.get(&id)?.stored.clone());
+        let shared = peers.find_map(|troupe| troupe.unit(id)?.stored.clone());
         // The step before ran on another track if it had other rows.
         let past = blobs.as_ref().and_then(|blobs| Some(blobs.past.as_ref()?.0));
         let mut namesakes = self.troupes.values_mut().filter_map(|troupe| troupe.residents.get_mut(&id));
         let last_step = namesakes.find_map(|it| it.last_step.take_if(|step| past.is_some() && step.frozen == past));
-        let resident = self.troupes.get_mut(&track)?.residents.get_mut(&id)?;
+        let resident = self.troupes.get_mut(&track)?.unit_mut(id)?;
+        resident.wake();
         let (unit, patch) = (resident.unit.take(), resident.stored.clone());
         let has_same_forcing = resident.inputs.map(|it| it.rhs) == blobs.as_ref().map(|it| it.rhs.0);
         let forced = resident.equations.take().filter(|_| has_same_forcing).map(|equations| equations.patch);
@@ -255,9 +269,9 @@ impl Troupe {
 
     /// Of the units that are due, those of the first rank take turns, unless that is below the `lowest`.
     fn step(&mut self, now: Time, lowest: Rank, mailbox: &mut Mailbox) -> Option<(UnitId, Work)> {
-        let run = self.work.run;
-        for resident in self.residents.values_mut().filter(|resident| resident.has_begun(run.run)) {
-            resident.read_letters(mailbox, self.work.ample);
+        let (run, ample) = (self.work.run, self.work.ample);
+        for resident in self.at_work_mut().filter(|resident| resident.has_begun(run.run)) {
+            resident.read_letters(mailbox, ample);
         }
         self.repeat(now, mailbox);
         let due = Vec::from_iter(self.dues(now).filter(|due| due.at <= now));
@@ -285,7 +299,8 @@ impl Troupe {
     }
 
     fn give_turn(&mut self, now: Time, unit: UnitId, rank: Rank) -> Option<(UnitId, Work)> {
-        let (resident, turn) = (self.residents.get_mut(&unit)?, self.turns + 1);
+        let turn = self.turns + 1;
+        let resident = self.residents.get_mut(&unit).or_else(|| self.standbys.get_mut(&unit))?;
         if rank != Rank::Stale && !resident.has_done_its_part(self.work.ample) {
             self.idling.handle_news(now);
         }

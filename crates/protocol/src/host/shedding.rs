@@ -1,6 +1,6 @@
 //! Letting go of work when the worker is about to pass its limit on memory.
 //!
-//! The rows that were only read ahead go first. After that every set-up goes, since nobody knows which of them has the
+//! Standbys go first, and then the rows that were only read ahead. After that every set-up goes, since nobody knows which of them has the
 //! memory. The host says so, with its [lesson](crate::lesson), and the coordinator sets those jobs up anew.
 
 use std::{
@@ -18,8 +18,8 @@ use crate::{
 /// After the jobs that taught it. Later ones do not prolong it, or a mistake could keep them all from being tried.
 const LESSON_LASTS: Duration = Duration::from_secs(300);
 const MOST_LESSONS: usize = 16;
-/// Blocks that have been made stay in memory until they are stored and copied.
-const MAKING_LINGERS: Duration = Duration::from_secs(1);
+/// Blocks that have been made stay in memory until they are stored and copied, and several tasks may meet the limit at once.
+const EXCUSE_LASTS: Duration = Duration::from_secs(1);
 
 impl Host {
     pub fn handle_outgrown(&mut self, now: Time, at_bytes: u64, is_for_a_request: bool, mailboxes: &mut Mailboxes) {
@@ -27,12 +27,16 @@ impl Host {
         if self.computing.iter().any(|task| self.is_orphan(task)) {
             return;
         }
+        if self.shed_standbys() {
+            self.excused_at = Some(now);
+            return self.forget_unused_blobs();
+        }
         if let Some(warm) = self.warm() {
             self.kept_cold = Some(warm.model);
             return self.forget_unused_blobs();
         }
-        let is_making = self.making_at.is_some_and(|at| now < at + MAKING_LINGERS);
-        let is_to_blame = self.is_busy() && !is_for_a_request && !is_making;
+        let is_excused = self.excused_at.is_some_and(|at| now < at + EXCUSE_LASTS);
+        let is_to_blame = self.is_busy() && !is_for_a_request && !is_excused;
         let mut holding = Vec::from_iter(self.troupes.values_mut().filter(|troupe| troupe.holds_any(mailboxes)));
         let mix = BTreeSet::from_iter(holding.iter().map(|troupe| troupe.work.run.workload()));
         let is_too_large = is_to_blame && holding.len() == 1;
@@ -57,7 +61,8 @@ impl Host {
 
     /// Whether [`Self::handle_outgrown`] would free anything, at once or when the present tasks end.
     pub fn has_something_to_shed(&self, mailboxes: &Mailboxes) -> bool {
-        !self.computing.is_empty() || self.warm().is_some() || self.troupes.values().any(|it| it.holds_any(mailboxes))
+        let holds_any = |troupe: &Troupe| troupe.holds_any(mailboxes) || !troupe.standbys.is_empty();
+        !self.computing.is_empty() || self.warm().is_some() || self.troupes.values().any(holds_any)
     }
 
     /// What it should read ahead, unless there was no room for that.
@@ -110,6 +115,8 @@ impl Troupe {
     pub fn shed(&mut self, is_too_large: bool, mailbox: &mut Mailbox) {
         let run = self.work.run;
         self.residents.values_mut().for_each(|resident| *resident = Resident::new(resident.id, resident.duty, run));
+        self.standbys.clear();
+        self.too_large_for_standbys = Some(run.model);
         mailbox.advance_to(SetupId(run.setup.0 + 1));
         self.shed = Some((run.setup, is_too_large));
     }

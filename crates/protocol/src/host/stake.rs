@@ -8,9 +8,9 @@ use std::time::Duration;
 use super::Host;
 use crate::Time;
 
-/// A successor takes about this many sweeps to settle...
+/// A successor takes about this many sweeps to settle, or half as many where there are standbys...
 const SWEEPS: u32 = 6;
-/// ...and must first repeat the set-up, of which the longest task is a part.
+/// ...and may first have to repeat the set-up, of which the longest task is a part.
 const LONGEST_TASKS: u32 = 2;
 /// A long job can afford to wait this part of its age, and will meet longer hesitations than a short one.
 const PART_OF_THE_AGE: f64 = 0.1;
@@ -26,7 +26,8 @@ impl Host {
         let (mut sweep, mut age_s) = (Duration::ZERO, 0.0_f64);
         let mut task = self.computing.iter().map(|task| now.saturating_sub(task.since)).max().unwrap_or_default();
         for troupe in self.running() {
-            (sweep, task) = (sweep + troupe.sweep(), task.max(troupe.longest_task));
+            let has_standbys = 2 * troupe.standbys.len() > troupe.residents.len();
+            (sweep, task) = (sweep + troupe.sweep() / if has_standbys { 2 } else { 1 }, task.max(troupe.longest_task));
             age_s = age_s.max(troupe.work.run.began_s + troupe.effort.age_s);
         }
         let by_age = Duration::try_from_secs_f64(PART_OF_THE_AGE * age_s).unwrap_or_default();

@@ -56,7 +56,7 @@ impl Host {
         let [culprit, suspect] = match owner {
             Some((track, unit)) => {
                 let troupe = self.troupes.get_mut(&track).expect("a track is never forgotten");
-                troupe.residents.entry(unit).and_modify(|resident| resident.task = Some(self.tasks_begun));
+                troupe.unit_mut(unit).into_iter().for_each(|resident| resident.task = Some(self.tasks_begun));
                 troupe.work.run.culprits()
             }
             None => [blob.expect("other work is a unit's").0.into(); 2],
@@ -73,7 +73,7 @@ impl Host {
     /// Whether its unit has been taken away, or dropped, since it began.
     pub(super) fn is_orphan(&self, task: &Computing) -> bool {
         task.track.zip(task.ticket.unit).is_some_and(|(track, unit)| {
-            self.troupes[&track].residents.get(&unit).is_none_or(|it| it.task != Some(task.ticket.number))
+            self.troupes[&track].unit(unit).is_none_or(|it| it.task != Some(task.ticket.number))
         })
     }
 }

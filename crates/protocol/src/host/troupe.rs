@@ -6,8 +6,8 @@ use freewheel_iteration::UnitId;
 
 use super::{fair_share::Share, idling::Idling, resident::Resident, sequel::Ahead, shelf::Shelf};
 use crate::{
-    BlobName, SetupId, SnapshotNumber, Time,
-    notice::{Assignment, Duty, Progress, Subject, Work},
+    BlobName, ModelId, SetupId, SnapshotNumber, Time,
+    notice::{Assignment, Duty, Progress, Standby, Subject, Work},
     post::Mailbox,
     worker::Outputs,
 };
@@ -20,6 +20,8 @@ pub(super) struct Troupe {
     pub work: Work,
     pub ahead: Option<Ahead>,
     pub residents: BTreeMap<UnitId, Resident>,
+    pub standbys: BTreeMap<UnitId, Resident>,
+    pub too_large_for_standbys: Option<ModelId>,
     /// Its host's.
     pub threads: usize,
     /// The latest set-up that it [dropped](super::shedding), and whether that was too large by itself.
@@ -48,6 +50,8 @@ impl Troupe {
             work,
             ahead: None,
             residents: BTreeMap::new(),
+            standbys: BTreeMap::new(),
+            too_large_for_standbys: None,
             threads,
             shed: None,
             share: Share::default(),
@@ -62,9 +66,10 @@ impl Troupe {
         }
     }
 
-    pub fn follow(&mut self, Assignment { work, duties }: &Assignment, mailbox: &mut Mailbox) {
+    pub fn follow(&mut self, assignment @ Assignment { work, duties, .. }: &Assignment, mailbox: &mut Mailbox) {
         self.ahead.take_if(|ahead| ahead.ordered != work.run);
         let run = if self.ahead.is_some() { self.work.run } else { work.run };
+        self.follow_standbys(assignment, run, mailbox);
         let former = std::mem::replace(&mut self.work, Work { run, ..*work });
         self.residents.retain(|id, _| run.setup == former.run.setup && duties.contains_key(id));
         mailbox.advance_to(run.setup);
@@ -129,10 +134,13 @@ impl Troupe {
 
     /// Whether this blob should stay in memory for its sake.
     pub fn uses(&self, name: &BlobName) -> bool {
-        let resident = self.residents.get(&name.block.into()).filter(|_| !self.is_shed());
+        let resident = self.unit(name.block.into()).filter(|_| !self.is_shed());
         let (Work { run, snapshot, .. }, Some(resident)) = (&self.work, resident) else {
             return false;
         };
+        if resident.standby == Some(Standby::Warm) {
+            return name.dataset == run.rows || Some(name.hash) == resident.duty.rhs && resident.unit.is_none();
+        }
         let is_measured = snapshot.is_some_and(|order| order.subject == Subject::Guess);
         let is_a_guess = [resident.duty.guess, resident.duty.centre].contains(&Some(*name));
         let wanted_guess = is_a_guess && (is_measured || !resident.has_begun(run.run));

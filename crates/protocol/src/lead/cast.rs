@@ -26,6 +26,8 @@ pub(super) struct Cast {
     /// Guests have come with most of the speed, and some units have yet to go to them.
     pub is_in_upheaval: bool,
     pub parts: BTreeMap<UnitId, Part>,
+    /// The units that have a [hot standby](super::standbys) at their home, as of the latest plan.
+    pub hot: BTreeMap<UnitId, WorkerId>,
     /// The sum over the site's blocks, once the snapshot under way has one.
     pub tallied: Option<Tallied>,
     /// What the job is waiting for, and since when.
@@ -54,6 +56,7 @@ impl Cast {
             lent_to: None,
             is_in_upheaval: false,
             parts,
+            hot: BTreeMap::new(),
             tallied: None,
             awaited: None,
             term,

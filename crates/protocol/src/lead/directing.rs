@@ -5,7 +5,7 @@ use freewheel_iteration::UnitId;
 use super::{Lead, cast::Cast, plan::Plan};
 use crate::{
     BlobName, DatasetId, WorkerId,
-    notice::{Duty, Guessing, Mirror, Orders, TrackOrder, Work},
+    notice::{Duty, Guessing, Mirror, Orders, Standby, TrackOrder, Work},
     post::Post,
 };
 
@@ -40,10 +40,14 @@ impl Lead {
 
     /// The one rule for when a worker's units may leave it: when it would cost less than waiting for that worker.
     ///
-    /// Between runs a move costs no sweeps. Within one, the worker must be leaving, or be late by the price of a move, or be
-    /// [stranded](Self::is_stranded). So a sick disk does not spoil a snapshot that others can store.
-    fn may_move_from(&self, host: WorkerId, work: &Work, post: &Post) -> bool {
-        let is_free = !work.running || self.begins(work);
+    /// Between runs a move costs no sweeps. Within one, a unit waits for its [standby](super::standbys), unless the worker is
+    /// leaving, late by the price of a move, or [stranded](Self::is_stranded). So a sick disk does not spoil a snapshot that
+    /// others can store.
+    fn may_move_from(&self, host: WorkerId, cast: &Cast, post: &Post) -> bool {
+        // Until the next run begins, a standby can be set up at the unit's home.
+        let can_wait =
+            cast.can_have_warm_standbys() && !self.members.has_guests() && !self.members.aside.contains_key(&host);
+        let is_free = if cast.work.running { self.begins(&cast.work) } else { !can_wait };
         let is_leaving = self.members.usable_host(host).is_none();
         let is_late = self.lateness.stragglers.contains(&host) || self.relief.givers.contains(&host);
         is_free || is_leaving || is_late || self.is_stranded(host, post)
@@ -69,6 +73,7 @@ impl Lead {
         let is_in_upheaval =
             cast.is_in_upheaval && self.members.has_guests() && snapshot.is_none_or(|it| !it.is_pressing);
         let places: Vec<(UnitId, _)> = cast.placement.units.iter().map(|(&unit, &place)| (unit, place)).collect();
+        let were_hot = std::mem::take(&mut cast.hot);
         for (unit, place) in places {
             // A set-up that is only kept for the next job must not hold up a drain, if there is no room for it elsewhere.
             if let Some(part) = cast.parts.get_mut(&unit).filter(|_| place.is_cramped && !running) {
@@ -76,17 +81,16 @@ impl Lead {
             }
             let home = if place.is_cramped { cast.host_of(unit).or(place.refuge) } else { place.home };
             let Some(home) = home else { continue };
-            let blob = |dataset: DatasetId| {
-                let block = unit.block().filter(|_| orders.datasets.contains_key(&dataset))?;
-                Some(BlobName { dataset, block, hash: *post.library.manifests.get(&dataset)?.get(block.index())? })
-            };
-            let (rows, rhs) = (blob(run.rows), blob(run.rhs));
+            let blob = |dataset| blob_of(unit, dataset, orders, post);
+            let rows = blob(run.rows);
             let lacks = |worker, name: &BlobName| !self.has(worker, *name);
             // Rows with no copy left will never get there. Between jobs they must not keep a worker from draining.
             let is_hopeless = |rows: &BlobName| !running && self.census.holders(*rows).next().is_none();
             let home_is_ready = !rows.iter().any(|rows| lacks(home, rows) && !is_hopeless(rows));
-            let may_leave =
-                |host| rows.iter().any(|rows| lacks(host, rows)) || self.may_move_from(host, &order.work, post);
+            let has_caught_up = were_hot.get(&unit) == Some(&home) && cast.has_caught_up(unit, home, post);
+            let may_leave = |host| {
+                has_caught_up || rows.iter().any(|rows| lacks(host, rows)) || self.may_move_from(host, cast, post)
+            };
             // To wait for the rows is then quicker than to begin without the guests.
             let goes_to_guests = is_in_upheaval && (home_is_ready || running && self.begins(&order.work));
             let must_leave = |host| host != home && (goes_to_guests || home_is_ready && may_leave(host));
@@ -104,36 +108,65 @@ impl Lead {
             let (host, tenure, late) =
                 (part.host.expect("it has a host now"), part.tenure, part.late_in == Some(run.run));
 
-            let guess = match &order.guessing {
-                Guessing::Loose { checkpoint } => {
-                    let mut guesses = [checkpoint.filter(|_| late), run.guess].into_iter().flatten().filter_map(blob);
-                    guesses.find(|&name| self.census.holders(name).next().is_some())
-                }
-                Guessing::Strict { gaps } => run.guess.and_then(blob).filter(|name| !gaps.contains(&name.block)),
-            };
-            let guess = guess.or(order.last_resort.and_then(blob));
-            // Until it is pinned, the right-hand side is whichever has been made.
-            let made = |block| Some(BlobName { dataset: run.rhs, block, hash: self.census.made_hash(run.rhs, block)? });
-            let (is_rhs_pinned, rhs) = (rhs.is_some(), rhs.or_else(|| made(unit.block()?)));
-            let is_held = |&name: &_| self.census.holders(name).next().is_some();
-            let levels = run.guess.and_then(blob).filter(|&name| late && Some(name) != guess).filter(is_held);
-            let (centre, past) = (run.centre().map_or(levels, blob), run.past.or(run.sent_past).and_then(blob));
-            let next_rhs = snapshot.and_then(|snapshot| blob(snapshot.sequel?.rhs));
-            let vectors = [past, guess, centre, next_rhs].map(|vector| (host, vector.filter(|_| running)));
-            // Right-hand sides are made from the rows, and never by a guest.
-            let maker = self.members.has_guests().then(|| Some((self.place_of_data(cast, unit).home?, rows))).flatten();
-            for (worker, name) in [(home, rows), (host, rows), (host, rhs)].into_iter().chain(vectors).chain(maker) {
-                if let Some(name) = name.filter(|name| lacks(worker, name)) {
-                    self.provide(worker, name, Some(name) == rows, plan);
-                }
-            }
-            let [rows, rhs, next_rhs] = [rows, rhs, next_rhs].map(|name| name.map(|name| name.hash));
             let mirror = match cast.lent_to {
                 Some(_) => self.mirror_for(host, cast, unit),
                 None => Mirror::among(if host == home { place.mirror } else { Some(home) }),
             };
-            plan.duties(host, order.work)
-                .insert(unit, Duty { tenure, late, rows, rhs, is_rhs_pinned, next_rhs, past, guess, centre, mirror });
+            // Right-hand sides are made from the rows, and never by a guest.
+            let maker = self.members.has_guests().then(|| self.place_of_data(cast, unit).home).flatten();
+            let provide_rows = |worker, plan: &mut Plan| {
+                rows.filter(|rows| lacks(worker, rows)).inspect(|&rows| self.provide(worker, rows, true, plan));
+            };
+            [home, host].into_iter().for_each(|worker| provide_rows(worker, plan));
+            let duty = Duty { tenure, mirror, ..self.equip(host, unit, late, order, blob, plan) };
+            plan.assignment(host, order.work).duties.insert(unit, duty);
+            maker.into_iter().for_each(|maker| provide_rows(maker, plan));
+
+            let is_on_its_way = host != home && rows.is_some() && home_is_ready;
+            if is_on_its_way && self.relief.has_acted_in(&order.work) && joined_underway && cast.can_have_standbys() {
+                let duty = self.equip(home, unit, true, order, blob, plan);
+                plan.stand_by(order.work, unit, host, (home, Standby::Hot), duty);
+                cast.hot.insert(unit, home);
+            }
         }
     }
+
+    /// Names the blobs that a unit needs, and has the worker sent the vectors that it lacks.
+    fn equip(
+        &self,
+        worker: WorkerId,
+        unit: UnitId,
+        late: bool,
+        order: &TrackOrder,
+        blob: impl Fn(DatasetId) -> Option<BlobName> + Copy,
+        plan: &mut Plan,
+    ) -> Duty {
+        let Work { run, running, snapshot, .. } = order.work;
+        let is_held = |&name: &_| self.census.holders(name).next().is_some();
+        let guess = match &order.guessing {
+            Guessing::Loose { checkpoint } => {
+                [checkpoint.filter(|_| late), run.guess].into_iter().flatten().filter_map(blob).find(is_held)
+            }
+            Guessing::Strict { gaps } => run.guess.and_then(blob).filter(|name| !gaps.contains(&name.block)),
+        };
+        let guess = guess.or(order.last_resort.and_then(blob));
+        // Until it is pinned, the right-hand side is whichever has been made.
+        let made = |block| Some(BlobName { dataset: run.rhs, block, hash: self.census.made_hash(run.rhs, block)? });
+        let (is_rhs_pinned, rhs) = (blob(run.rhs).is_some(), blob(run.rhs).or_else(|| made(unit.block()?)));
+        let levels = run.guess.and_then(blob).filter(|&name| late && Some(name) != guess).filter(is_held);
+        let (centre, past) = (run.centre().map_or(levels, blob), run.past.or(run.sent_past).and_then(blob));
+        let next_rhs = snapshot.and_then(|snapshot| blob(snapshot.sequel?.rhs));
+        let vectors = [past, guess, centre, next_rhs].into_iter().flatten().filter(|_| running);
+        for name in rhs.into_iter().chain(vectors).filter(|&name| !self.has(worker, name)) {
+            self.provide(worker, name, false, plan);
+        }
+        let [rows, rhs, next_rhs] = [blob(run.rows), rhs, next_rhs].map(|name| name.map(|name| name.hash));
+        Duty { late, rows, rhs, is_rhs_pinned, next_rhs, past, guess, centre, ..Duty::default() }
+    }
+}
+
+/// A block's part of a dataset that is in the orders, and pinned.
+pub(super) fn blob_of(unit: UnitId, dataset: DatasetId, orders: &Orders, post: &Post) -> Option<BlobName> {
+    let block = unit.block().filter(|_| orders.datasets.contains_key(&dataset))?;
+    Some(BlobName { dataset, block, hash: *post.library.manifests.get(&dataset)?.get(block.index())? })
 }

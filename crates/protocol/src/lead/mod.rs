@@ -34,6 +34,7 @@ mod replicas;
 mod returns;
 mod room;
 mod spares;
+mod standbys;
 mod summary;
 mod views;
 mod voting;

@@ -66,12 +66,17 @@ impl Lead {
             let (candidates, holders) = (candidates(&self.members, post.me()), holders(&self.census, order.rows));
             let first = works.first().map(|work| work.run.track);
             let rooms = self.memory_left_for(orders, first, &placed);
+            let standbys = first.map(|track| self.standbys_of(&self.casts[&track])).unwrap_or_default();
             let placement = self.placements.get_mut(&model).expect("it has just been placed");
+            placement.fall_back_on(&standbys, &candidates);
             placement.settle(&candidates, holders);
             let is_wanted =
                 first.is_some() || orders.models.last_key_value().is_some_and(|(&newest, _)| newest == model);
             let is_doubted = |worker| self.quarantine.is_doubted(worker);
-            if is_wanted && placement.even_out(&self.lateness.stragglers, is_doubted, &candidates, holders) {
+            // The paces that are seen in a job overrule the speeds that were measured when idle.
+            let is_paced = self.lateness.stragglers.is_empty() && works.iter().any(|it| self.relief.has_acted_in(it));
+            if is_wanted && !is_paced && placement.even_out(&self.lateness.stragglers, is_doubted, &candidates, holders)
+            {
                 placement.settle(&candidates, holders);
             }
             if placement.respect_memory(

@@ -12,7 +12,7 @@ use freewheel_iteration::UnitId;
 
 use crate::{
     BlobName, Time, WorkerId,
-    notice::{Assignment, Briefing, Duty, Work},
+    notice::{Assignment, Briefing, Duty, Standby, Work},
 };
 
 /// Copies that one worker is asked for at a time, so that repairs leave it time to iterate. As many again may be late.
@@ -56,9 +56,15 @@ impl Plan {
         self.briefings.entry(worker).or_default()
     }
 
-    pub fn duties(&mut self, worker: WorkerId, work: Work) -> &mut BTreeMap<UnitId, Duty> {
-        let assignment = || Assignment { work, duties: BTreeMap::new() };
-        &mut self.of(worker).tracks.entry(work.run.track).or_insert_with(assignment).duties
+    pub fn assignment(&mut self, worker: WorkerId, work: Work) -> &mut Assignment {
+        let (duties, standbys, standby_rhs, standbys_elsewhere) = Default::default();
+        let empty = Assignment { work, duties, standbys, standby_rhs, standbys_elsewhere };
+        self.of(worker).tracks.entry(work.run.track).or_insert(empty)
+    }
+
+    pub fn stand_by(&mut self, work: Work, unit: UnitId, host: WorkerId, standby: (WorkerId, Standby), duty: Duty) {
+        self.assignment(standby.0, work).standbys.insert(unit, (standby.1, duty));
+        self.assignment(host, work).standbys_elsewhere.insert(unit, standby);
     }
 
     /// Asks one of the `holders` to copy a blob to one of the `takers`, the best of each first, unless it has enough to

@@ -38,6 +38,7 @@ impl Lead {
         self.handover = self.hand_over_working_set(&orders, post, &mut plan);
         self.tend_archive(now, &orders, post, &mut plan);
         self.tend_spares(now, &orders, directory, post, &mut plan);
+        self.plan_warm_standbys(&orders, post, &mut plan);
         self.requests = std::mem::take(&mut plan.requests);
         self.note_who_has_only_a_vote(&orders, post);
 
@@ -45,7 +46,7 @@ impl Lead {
 
         self.spread_layouts_and_routes(post, &mut plan);
         for (&worker, member) in self.members.hosts() {
-            orders.works().for_each(|&work| _ = plan.duties(worker, work));
+            orders.works().for_each(|&work| _ = plan.assignment(worker, work));
             let own = plan.briefings.remove(&worker).unwrap_or_default();
             let may_leave = own.tracks.values().all(|assignment| assignment.duties.is_empty())
                 && self.has_handed_over(worker, &orders, post);

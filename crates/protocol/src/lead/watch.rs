@@ -36,6 +36,7 @@ impl Lead {
         }
         if beat.is_some() {
             self.plan_is_stale |= self.examine(now, post) | self.relieve(now, post).is_some();
+            self.plan_is_stale |= self.has_a_standby_caught_up(post);
             self.note_what_is_awaited(now, post);
             self.watch_replicas(now, post);
         }

@@ -317,6 +317,21 @@ impl Briefing {
 pub(crate) struct Assignment {
     pub work: Work,
     pub duties: BTreeMap<UnitId, Duty>,
+    /// Other workers' units that it is to keep ready.
+    pub standbys: BTreeMap<UnitId, (Standby, Duty)>,
+    /// The model's, while warm ones may be set up.
+    pub standby_rhs: Option<DatasetId>,
+    /// Who keeps its own units ready, and so needs their letters.
+    pub standbys_elsewhere: BTreeMap<UnitId, (WorkerId, Standby)>,
+}
+
+/// How ready a unit is kept on a worker that is not its host.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Standby {
+    /// It is set up while no job runs, under the model's own right-hand side.
+    Warm,
+    /// It sweeps too, in order to take over in this run.
+    Hot,
 }
 
 /// Blocks to keep in memory, since the next job is likely to want them.
@@ -340,7 +355,7 @@ pub(crate) struct Tenure {
     pub count: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Duty {
     pub tenure: Tenure,
     pub late: bool,
@@ -360,8 +375,9 @@ pub(crate) struct Duty {
 }
 
 /// Where a block's frozen values are stored, beside their host.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Mirror {
+    #[default]
     None,
     One(WorkerId),
     /// The host is a guest, whose own copy does not count.

@@ -113,15 +113,14 @@ impl Mailbox {
         self.unsent = keys.collect();
     }
 
-    /// Posts each letter that its next hop lacks. Only a relay passes on the letters of other workers. A letter
+    /// Posts each letter that its next hop lacks. That depends on whether it was written here. A letter
     /// waits here, where it can be replaced, until its slot's last one has been gone for its `gap`. Returns when the
     /// first such letter is due.
     pub fn dispatch(
         &mut self,
         now: Time,
         post: &mut Post,
-        relaying: bool,
-        next_hop: impl Fn(&Letter) -> Option<WorkerId>,
+        next_hop: impl Fn(&Letter, bool) -> Option<WorkerId>,
         gap: impl Fn(&Letter) -> Time,
     ) -> Option<Time> {
         let mut next_due = None;
@@ -129,7 +128,7 @@ impl Mailbox {
             let Some(kept) = self.letters.get_mut(&to).and_then(|letters| letters.get_mut(&(from, lane))) else {
                 continue;
             };
-            let hop = next_hop(&kept.letter).filter(|&hop| hop != post.me() && (relaying || kept.written_here));
+            let hop = next_hop(&kept.letter, kept.written_here).filter(|&hop| hop != post.me());
             let hop = hop.map(|hop| (hop, post.restarts_of(hop)));
             if hop == kept.sent_to {
                 continue;

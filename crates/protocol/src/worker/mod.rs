@@ -365,9 +365,15 @@ impl Running {
 
     fn dispatch_letters(&mut self, now: Time) {
         let own_lead = self.directory.lead(&self.config.site).map(|lead| lead.worker);
-        let next_hop = |letter: &Letter| {
+        let next_hop = |letter: &Letter, is_written_here: bool| {
             let routes = self.routes.tracks.get(&letter.track).filter(|routes| routes.setup == letter.stamp.setup)?;
-            routes.host_of(letter.to).or_else(|| match &self.lead {
+            let host = routes.host_of(letter.to);
+            if host == Some(self.config.id) {
+                return self.host.standby_for(letter);
+            }
+            // Only the lead relays the letters of other workers.
+            (is_written_here || self.lead.is_some()).then_some(())?;
+            host.or_else(|| match &self.lead {
                 Some(lead) => Some(self.directory.lead(lead.site_of(letter.track, letter.to)?)?.worker),
                 None => own_lead,
             })
@@ -377,8 +383,7 @@ impl Running {
             let gap = letter.relay_gap(routes.units);
             if !gap.is_zero() && routes.host_of(letter.to).is_none() { gap } else { Duration::ZERO }
         };
-        let dispatch =
-            |mailbox: &mut Mailbox| mailbox.dispatch(now, &mut self.post, self.lead.is_some(), next_hop, gap);
+        let dispatch = |mailbox: &mut Mailbox| mailbox.dispatch(now, &mut self.post, next_hop, gap);
         self.letters_due = self.mailboxes.each().filter_map(dispatch).min();
     }
 

@@ -61,6 +61,8 @@ pub(crate) struct World {
     pub longest_fault: Duration,
     /// How many ordinary ones there have been, and how many express.
     pub tasks: [u64; 2],
+    /// How often a unit has made its part of the coarser matrix.
+    pub set_ups: u64,
     /// What each recipe that has been sent makes, block by block.
     pub recipes: BTreeMap<Bytes, Vec<Bytes>>,
     pub sightings: Vec<Sighting>,
@@ -149,7 +151,7 @@ enum Happening {
 
 impl World {
     pub fn new(fleet: &Fleet, dice: Dice) -> Self {
-        let (now, slots, store, calm_from, tasks, sightings, story_can_go_on, agenda, alarms, serial) =
+        let (now, slots, store, calm_from, tasks, set_ups, sightings, story_can_go_on, agenda, alarms, serial) =
             Default::default();
         let (network, fleet) = (Network::new(fleet), fleet.clone());
         let mut world = Self {
@@ -161,6 +163,7 @@ impl World {
             calm_from,
             longest_fault: Duration::ZERO,
             tasks,
+            set_ups,
             recipes: BTreeMap::new(),
             sightings,
             story_can_go_on,

@@ -351,7 +351,9 @@ impl World {
                 process.tasks[usize::from(task.0.is_express)] += 1;
                 assert!(process.tasks[0] <= process.threads && process.tasks[1] <= express_threads(process.threads));
                 self.tasks[usize::from(task.0.is_express)] += 1;
-                self.schedule(took, node, Some(life), Happening::Input(Input::Computed(task.run())));
+                let (computed, effort) = task.run_metered();
+                self.set_ups += u64::from(effort == freewheel_protocol::Effort::SetUp);
+                self.schedule(took, node, Some(life), Happening::Input(Input::Computed(computed)));
             }
             Output::Save { name, bytes, mirror } => self.save(node, name, bytes, mirror.map(Node::of)),
             Output::Load(_) | Output::Check(_) | Output::Recheck(_) | Output::Copy { .. }

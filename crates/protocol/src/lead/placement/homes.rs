@@ -1,9 +1,11 @@
 //! Finding homes for the units that have none.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use freewheel_iteration::UnitId;
 
 use super::{
-    Placement,
+    Candidate, Placement,
     loads::{Load, Loads, about_least, least},
     runs,
 };
@@ -15,6 +17,14 @@ const BLOCKS_FOR_A_FAMILY: usize = 32;
 const THREADS_FOR_BOTH: f64 = 4.0;
 
 impl Placement {
+    /// A unit that has lost its home goes to its standby, if it has one.
+    pub fn fall_back_on(&mut self, standbys: &BTreeMap<UnitId, WorkerId>, candidates: &[Candidate]) {
+        let candidates = BTreeSet::from_iter(candidates.iter().map(|candidate| candidate.id));
+        for (unit, place) in &mut self.units {
+            place.home = place.home.filter(|home| candidates.contains(home)).or(standbys.get(unit).copied());
+        }
+    }
+
     /// Every block waits for its upper units. So each gets a thread of a brisk worker with little else to do, near its children.
     pub(super) fn house_upper_units(&mut self, loads: &mut Loads) {
         let upper_units = self.units.iter().rev().take_while(|(unit, _)| unit.block().is_none());

@@ -75,6 +75,11 @@ impl Placement {
         let before = Vec::from_iter(late.iter().map(|&at| (at, loads[at].units.len())));
         let limits = Limits { good_enough: EVEN_BY_PACE * even, worth_copying: f64::INFINITY };
         self.shift(&mut loads, late, &others, limits, takers);
+        // A block that has gone to its mirror needs another. Its old home has the rows, but would end last if it took them all.
+        let sound = self.units.iter().filter(|(_, place)| place.mirror != place.home);
+        let sound = Vec::from_iter(sound.map(|(&unit, place)| (unit, place.mirror)));
+        self.choose_mirrors(&loads, |_| Vec::new());
+        sound.into_iter().for_each(|(unit, mirror)| _ = self.units.entry(unit).and_modify(|it| it.mirror = mirror));
         before.into_iter().filter(|&(at, units)| loads[at].units.len() < units).map(|(at, _)| loads[at].id).collect()
     }
 

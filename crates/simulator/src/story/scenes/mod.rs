@@ -21,6 +21,7 @@ mod restoring;
 mod runaways;
 mod sickness;
 mod slowness;
+mod standbys;
 mod storage;
 mod store;
 mod succession;

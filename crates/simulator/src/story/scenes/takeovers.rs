@@ -11,7 +11,7 @@ use crate::{Breach, Client, Node, Order, Simulation, story::trials::hosts_of_blo
 const GLANCE: Duration = Duration::from_millis(20);
 
 /// The live residual, while every block has a host that has swept.
-async fn estimate(client: &Client) -> Result<Option<f64>, Breach> {
+pub(super) async fn estimate(client: &Client) -> Result<Option<f64>, Breach> {
     let Ok(Reply::Cluster(view)) = client.ask(Request::Cluster).await? else { return Ok(None) };
     Ok(view.activities.first().and_then(|job| job.estimated_relative_residual))
 }
