@@ -56,22 +56,9 @@ impl Client {
         self.delete(format!("/v1/batches/{id}")).await.map(|()| batch)
     }
 
-    /// Starts a batch and follows it. A member that an earlier run has discarded is told from its extract, if the caller
-    /// `has_saved` all else that it wants of it. Returns the last member's job, if that is certified.
-    pub(super) async fn run_batch<E: From<Error>>(
-        &self,
-        plan: &BatchPlan,
-        observe: &[Observation],
-        has_saved: impl Fn(&str, &Job) -> bool,
-        kept: impl Fn(u64) -> Option<Extract>,
-        hear: impl AsyncFnMut(Heard<'_>) -> Result<(), E>,
-    ) -> Result<Option<u64>, E> {
-        let id = self.start_batch(plan).await?.id;
-        let collect = async |bookmark| self.collect_batch((id, bookmark), plan, observe, has_saved, kept, hear).await;
-        self.collecting(id, plan.discards, collect).await
-    }
-
-    async fn collect_batch<E: From<Error>>(
+    /// Follows a batch that has just been started. A member that an earlier run has discarded is told from its extract, if the
+    /// caller `has_saved` all else that it wants of it. Returns the last member's job, if that is certified.
+    pub(super) async fn collect_batch<E: From<Error>>(
         &self,
         (id, bookmark): (u64, Bookmark),
         plan: &BatchPlan,

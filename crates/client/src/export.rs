@@ -412,12 +412,12 @@ impl Reader {
         let mut attributes = json!({
             "job": job.id, "model": job.model, "snapshot": self.snapshot(), "vector_hash": self.hash(),
             // A number, since NetCDF has no booleans among its attributes.
-            "certified": u8::from(self.certified),
+            "certified": u8::from(self.stored.certified),
         });
         if let Content::Gradient(gradient) = content {
             gradient.attributes().into_iter().for_each(|(name, value)| attributes[name] = value);
         }
-        if let Some(report) = job.report.filter(|_| self.certified).map(|report| json!(report)) {
+        if let Some(report) = job.report.filter(|_| self.stored.certified).map(|report| json!(report)) {
             for name in
                 ["absolute_residual", "relative_residual", "rounding_bound", "error_bound", "matrix_hash", "rhs_hash"]
             {

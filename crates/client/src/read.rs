@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use freewheel_model::{BlockId, Draft, Hash, InactiveWells, Layout, Slab, VectorWriter, kind::groundwater::FaceRule};
+use freewheel_model::{BlockId, Draft, Hash, Layout, Slab, VectorWriter};
 use futures::{StreamExt, stream};
 
 use super::{Call, Client, Progress, blocks_at_once, holders::Holders};
@@ -19,20 +19,14 @@ pub struct Reader {
     pub(super) job: Job,
     /// The one whose layout this is.
     pub(super) model: u64,
-    pub(super) certified: bool,
-    /// That of the worker which was asked.
-    pub(super) format: u32,
-    pub(super) has_fences: bool,
-    pub(super) resets_lone_cells: bool,
-    pub(super) confirms_levels: bool,
-    pub(super) face_rule: FaceRule,
+    /// As the worker that was asked has described it.
+    pub(super) stored: StoredVector,
     pub(super) layout: Arc<Layout>,
     pub(super) values: Holders,
     pub(super) rows: Holders,
     pub(super) rhs: Holders,
     /// In a time step, the heads before it.
     pub(super) past: Option<Holders>,
-    pub(super) inactive_wells: Option<InactiveWells>,
     /// That of the gradient that was last written of it.
     pub(super) adjoint: tokio::sync::Mutex<Option<Arc<Reader>>>,
 }
@@ -42,22 +36,8 @@ type Sink = Arc<dyn Fn(&[u64], &[f64]) -> Result<()> + Send + Sync>;
 
 impl Client {
     pub async fn reader(&self, job: u64, which: Which) -> Result<Reader> {
-        let StoredVector {
-            job,
-            model,
-            certified,
-            format,
-            has_fences,
-            resets_lone_cells,
-            confirms_levels,
-            face_rule,
-            hash,
-            values,
-            rows,
-            rhs,
-            past,
-            inactive_wells,
-        } = self.ask(Call::get(format!("/v1/jobs/{job}/vector")).query(which)).await?;
+        let stored: StoredVector = self.ask(Call::get(format!("/v1/jobs/{job}/vector")).query(which)).await?;
+        let StoredVector { job, model, certified, hash, values, rows, rhs, past, .. } = stored.clone();
         let certificate = job.report.filter(|_| job.certified).map(|report| report.residual.vector_hash);
         if Hash::of_list(&values.blocks) != hash || (certified && certificate != Some(hash)) {
             return Err(Error::conflict(format!(
@@ -68,23 +48,8 @@ impl Client {
         let layout = self.layout(model).await?;
         let (values, rows) = (Holders::new(self, &layout, values)?, Holders::new(self, &layout, rows)?);
         let past = past.map(|past| Holders::new(self, &layout, past)).transpose()?;
-        Ok(Reader {
-            job,
-            model,
-            certified,
-            format,
-            has_fences,
-            resets_lone_cells,
-            confirms_levels,
-            face_rule,
-            values,
-            rows,
-            rhs: Holders::new(self, &layout, rhs)?,
-            past,
-            inactive_wells,
-            adjoint: Default::default(),
-            layout,
-        })
+        let rhs = Holders::new(self, &layout, rhs)?;
+        Ok(Reader { job, model, stored, values, rows, rhs, past, adjoint: Default::default(), layout })
     }
 }
 
@@ -98,7 +63,7 @@ impl Reader {
     }
 
     pub fn is_certified(&self) -> bool {
-        self.certified
+        self.stored.certified
     }
 
     pub fn snapshot(&self) -> u64 {

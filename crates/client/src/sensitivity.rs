@@ -157,7 +157,7 @@ impl Reader {
         let job = self.job.id;
         if origin(&self.layout)?.step.is_some() {
             Err(Error::invalid(format!("job {job} is a time step, and only a steady state has a gradient")))
-        } else if self.face_rule != FaceRule::Capped && self.layout.nonlinear.is_some() {
+        } else if self.stored.face_rule != FaceRule::Capped && self.layout.nonlinear.is_some() {
             Err(Error::invalid(format!(
                 "job {job} has uncapped faces; load its model and solve it again for a gradient"
             )))

@@ -180,7 +180,11 @@ impl Client {
                 (part.each.from_job, part.from_last) = (before, false);
             }
             part.is_awaited = part.from_last && part.has_steps();
-            before = self.run_batch(&part, &run.observe, &has_saved, &kept, &mut hear).await?;
+            let id = self.start_batch(&part).await?.id;
+            let collect = async |bookmark| {
+                self.collect_batch((id, bookmark), &part, &run.observe, &has_saved, &kept, &mut hear).await
+            };
+            before = self.collecting(id, part.discards, collect).await?;
             if part.has_steps() && before.is_none() {
                 break;
             }

@@ -20,7 +20,7 @@ type Borders = BTreeMap<BlockId, Bytes>;
 
 impl Reader {
     pub async fn verify(&self, progress: &Progress) -> Result<Verification> {
-        if self.format != freewheel_node::FORMAT {
+        if self.stored.format != freewheel_node::FORMAT {
             return Err(Error::invalid(Check::OF_ANOTHER_BUILD));
         }
         let tally = self.tally(None, progress).await?;
@@ -42,7 +42,7 @@ impl Reader {
         judged.equilibrated.take_if(|_| job.report.is_some_and(|it| it.residual.equilibrated_residual.is_none()));
         let mut criterion = job.criterion();
         let mut is_bound_true = true;
-        if self.has_fences {
+        if self.stored.has_fences {
             let (below, above) =
                 (self.clearance(Side::Below, progress).await?, self.clearance(Side::Above, progress).await?);
             let recorded = [criterion.error_bound(&residual), job.report.and_then(|report| report.error_bound)];
@@ -50,12 +50,13 @@ impl Reader {
             let proved = criterion.error_bound(&residual);
             is_bound_true = recorded.iter().all(|it| it.zip(proved).is_some_and(|(told, proved)| proved <= told));
         }
-        let passes = !self.certified || is_bound_true && criterion.certify(judged).is_some();
+        let passes = !self.stored.certified || is_bound_true && criterion.certify(judged).is_some();
         // Only a solution shows which water is free, and only under the present laws.
-        let is_solution = self.face_rule == FaceRule::Capped && (self.certified || criterion.certify(judged).is_some());
+        let is_solution =
+            self.stored.face_rule == FaceRule::Capped && (self.stored.certified || criterion.certify(judged).is_some());
         let may_be_free = is_solution && self.layout.nonlinear.is_some() && residual.levels().may_be_free();
         let levels_confirmed = if may_be_free { Some(self.confirm_levels(&residual).await?) } else { None };
-        let passes = passes && !(self.confirms_levels && levels_confirmed == Some(false));
+        let passes = passes && !(self.stored.confirms_levels && levels_confirmed == Some(false));
         Ok(Verification {
             job: job.id,
             snapshot,
@@ -141,7 +142,7 @@ impl Reader {
         let (values, centre) =
             fence.map_or((values, None), |(side, fence)| (fence.values.pinned().blob(block), Some((side, values))));
         let (territory, is_water_balance) = (Territory::of(&self.layout, block), self.layout.is_water_balance());
-        let (past, face_rule) = (self.past.as_ref().map(|past| past.pinned().blob(block)), self.face_rule);
+        let (past, face_rule) = (self.past.as_ref().map(|past| past.pinned().blob(block)), self.stored.face_rule);
         Check {
             territory,
             is_water_balance,
@@ -152,7 +153,7 @@ impl Reader {
             values,
             borders: None,
             centre,
-            resets_lone_cells: self.resets_lone_cells,
+            resets_lone_cells: self.stored.resets_lone_cells,
             survey: None,
         }
     }

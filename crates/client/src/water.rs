@@ -46,7 +46,7 @@ impl Reader {
     pub fn stored(&self, block: BlockId) -> BlockBudget {
         let [rows, rhs, heads] = [&self.rows, &self.rhs, &self.values].map(|it| it.pinned().blob(block));
         let past = self.past.as_ref().map(|past| past.pinned().blob(block));
-        BlockBudget { model: self.model, rows, rhs, heads, past, face_rule: self.face_rule }
+        BlockBudget { model: self.model, rows, rhs, heads, past, face_rule: self.stored.face_rule }
     }
 
     /// Lists at most so many. Each block's are found where it lies, so only they travel.
@@ -60,7 +60,7 @@ impl Reader {
         let can_dry =
             self.layout.is_water_balance() && self.layout.nonlinear.is_some() && self.job.failing_cells() != Some(0);
         let parts: Vec<_> = self.layout.block_ids().filter(|_| can_dry).map(part).collect();
-        let inactive = self.inactive_wells.as_ref().map(|wells| Shortfall::of_inactive(wells, &self.layout));
+        let inactive = self.stored.inactive_wells.as_ref().map(|wells| Shortfall::of_inactive(wells, &self.layout));
         let (mut parts, mut all) = (stream::iter(parts).buffered(PARTS_AT_ONCE), inactive.unwrap_or_default());
         while let Some(part) = parts.try_next().await? {
             all.merge(part);
