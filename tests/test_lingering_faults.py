@@ -44,7 +44,6 @@ def test_a_drain_keeps_three_copies_beside_a_machine_that_crawls(tmp_path):
 
 
 @pytest.mark.filterwarnings("ignore::Warning")
-@pytest.mark.xfail(strict=False, raises=Breach, reason="N758: without its start, it goes by the bytes of its steps")
 def test_a_sent_simulation_keeps_its_folder_once_its_start_is_deleted(tmp_path):
     days = through(0.01 * np.arange(1, 4), valley())
     with LocalCluster(tmp_path, "--sites=1", "--workers=2") as cluster:
@@ -55,8 +54,7 @@ def test_a_sent_simulation_keeps_its_folder_once_its_start_is_deleted(tmp_path):
         cluster.run(*command, "--discard").json()
         cluster.run(*command).json()
         cluster.run("delete", "--job", start).json()
-        with promised():
-            cluster.run(*command, "--discard").json()
+        cluster.run(*command, "--discard").json()
 
 
 def test_the_upper_of_two_pumped_hollows_in_a_cascade_stands_at_its_brink():

@@ -108,10 +108,14 @@ impl Owners {
     /// Whether this file is the only copy of a step other than the claimed one. What is to replace it may not be known yet,
     /// and a simulation that goes on replaces few of its files, so until then it has the benefit of the doubt.
     pub fn guards(&self, file: Hash, claim: Option<&Claim>, replacement: Option<Hash>) -> bool {
+        // A file that took a step's place has inherited its receipt, and may give way to that step again.
+        let was_of = |bytes, step: &Receipt| {
+            self.receipts_of(bytes).iter().any(|it| (it.job, it.content) == (step.job, step.content))
+        };
         let is_claimed = |receipt: &Receipt| {
             let (Some(claim), Some(owner)) = (claim, self.owner(receipt)) else { return false };
             receipt.inputs.as_deref().unwrap_or(&[owner]).iter().any(|it| claim.inputs.contains(it))
-                || owner == claim.simulation && replacement.is_none_or(|it| it == file)
+                || owner == claim.simulation && replacement.is_none_or(|it| it == file || was_of(it, receipt))
         };
         self.is_discarded(file) && !self.receipts_of(file).iter().any(is_claimed)
     }
