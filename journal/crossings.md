@@ -23,6 +23,8 @@ That counts as iteration the first shares, the exchange of a guess, and the two 
 
 ## A night begins before it is submitted
 
+The leads have since come to [make every night](one-way-in.md#the-leads-have-blocks-made), which is the second option below.
+
 A night from Zarr took a read of its model, a reservation, a question to each lead, a new connection to each home, the making, and then the submission. The sites' copies of the store were compared meanwhile, on more new connections.
 
 | Option | Verdict |

@@ -17,12 +17,10 @@ We knew from a review of the code, and from counting a night's calls. Of 729 rec
 | 0 | [Two tiers of tests](test-suite.md#two-tiers) | Done, but for cores of their own and one checker of faults |
 | 1 | Crates that Cargo keeps one-way | Done, but for `results` |
 | 2 | `JobRequest`, `Problem` and `ProblemId`; no worker posts to `/v1/jobs` | Done, but for migration |
-| 3 | The coordinator drafts a job from its recipe, and the leads have forcings made, as they do for gallery models. Anticipation goes | Not begun |
-| 4 | Loads, derived models, initial states and moves take that path. `/v1/makings` goes | Not begun |
+| 3 | The coordinator drafts a job from its recipe, and the leads have forcings made. Anticipation goes | [Done](#the-leads-have-blocks-made), but the review stays with whoever asked, and stores are still hashed over HTTP |
+| 4 | Loads, derived models, initial states and moves take that path. `/v1/makings` goes | They take it. The route stays, as one call to any worker. Large edits to the matrix still do not leave a lost site |
 | 5 | One plan for simulations, batches and series, and one owner of an output | Not begun |
-| 6 | The simulator runs the real client and the real preparation | Not begun |
-
-Step 3 is the risk, since it is on the main job's path. Until then a night still has its blocks asked for twice, and one worker calls every other.
+| 6 | The simulator runs the real client and the real preparation | It runs the protocol's part of a making. Its client and its recipes are still its own |
 
 ## The crates
 
@@ -55,6 +53,40 @@ A job moves to another site only with the bytes that it had.
 - **That every note could leave the request.** `"stresses_hash": null` was always written, and so is in the hashes that sign users' output folders and name shared jobs. No migration reaches a user's folder. The field stays, and can only be null.
   `with_every_limit` and `at_each_priority` stay for the same reason.
 
-## What it gains
+The first two steps gain no speed, since the calls that went were within one process. A record is about 80 bytes longer.
 
-No speed: the calls that went were within one process. A record is about 80 bytes longer.
+## The leads have blocks made
+
+**The problem.** Whoever wanted a dataset made asked the leads for each block's home, and then called every home: 3,000 calls at 3,000 machines, each on a new connection of four crossings.
+It also decided by itself which homes had failed, where the simulator could not see it. A night hid that wait behind an [anticipation](crossings.md#a-night-begins-before-it-is-submitted), and so had its blocks asked for twice.
+
+**Now** there is one way, [through the orders](../docs/architecture.md#making-blocks). The cache of head starts, the matching of two requests by their JSON, and the client's rounds of homes are gone.
+A job with edits to its wells begins early too, which only a night did.
+
+| Question | Chosen | Against the other |
+| --- | --- | --- |
+| Who reviews the findings | Whoever asked. Its submission then pins the hashes | The coordinator's own worker would save a far client two crossings. But it would parse every job's findings and hash every store, and the checks of a repeat, a move and a late request would have to be written again for a job with no bytes yet |
+| How a recipe travels | As a notice of its own, told once to each lead and each maker | Orders and briefings are sent again at every change. A blob needs two disks and a fetch, for something that nobody keeps |
+| How findings travel | With the hashes, up to 8 KiB and 256 bytes a block. Longer ones are fetched from their maker | Those of an unsealed store list every file that was read. At two billion cells we estimate 100 MB, which would stop the orders on a link for seconds |
+| A block that is lost once its making has ended | The asker has it made again, and reviews it again | If makings stood until their job was admitted, a lead could make a block from a store that has changed since its review |
+| When a job begins early | Only on an idle cluster, as before | Other jobs fill the wait, and must not give way to one that may be refused |
+
+**What it costs.** A making lives in the coordinator's memory and in one request. If the worker that was asked dies, or a site is silent for 8 s, all of it is made again. Before, only a new coordinator had that effect.
+
+**What it gains.** Not time, on a small fleet. These are crossings of 200 ms, from starting `submit --stresses --wait`, for five nights from an unsealed store on six workers in the lab. The machine was crowded, and the client was at the coordinator's site.
+The later build also has the voters' rule.
+
+| Until the night is | `f0ce2ffa` | Now |
+| --- | --- | --- |
+| Ordered | 2.1 to 2.2 | 2.1 to 2.4, and once 4.2 |
+| Acknowledged | 10.5 to 14.8 | 14.6 to 15.1, and once 16.6 |
+| Certified | 19.1 to 19.4 | 19.3 to 20.6, and once 21.2 |
+
+**A wrong guess.** We expected the acknowledgement some six crossings sooner. The making does end sooner: in the simulator a far client has the hashes after four. But the store is hashed meanwhile, and by reading that takes a look at the cluster and then a call to each site.
+Nothing was measured on a large fleet, where the calls that went were thousands.
+
+The gain that is shown is that the simulator now runs makings under its faults. Most of its own right-hand sides and half of its uploaded models come that way, and one commission in twenty fails. The first 682 seeds of eleven stories were clean, with 1,954 makings.
+
+**What is left.**
+- Stores are hashed by calls to as many as 64 workers at each site. Those seem to be the longest wait before a night is acknowledged. They could be a making with no dataset.
+- The 2.7 s until a night was admitted at full size were of the gallery's basin, which never took these calls. That night stores 16 GB of right-hand side twice, beside the last one's spares. It was not run again, and this change cannot have helped it.

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from basin import Basin
+from lab import wait_until
 from lab.build import ROOT
 from local_cluster import LocalCluster
 from test_zarr import plain, write
@@ -122,10 +123,14 @@ def test_a_worker_stores_no_block_of_another_site(cluster, job):
     here, there = (cluster.ask("GET", f"/v1/datasets/{rows}/sites/site{site}")[0]["copies"][0]["api"] for site in "01")
     patch = cluster.call("GET", f"/v1/datasets/{rows}/blocks/0?hash={rows_hash}", api=here)[1]
     layout = cluster.ask("GET", f"/v1/models/{job['model']}/layout")
-    recipe = {"rhs": {"model": job["model"], "edits": []}}
-    making = {"recipe": recipe, "datasets": [upload["rhs"]], "blocks": [[0, None]]}
     for api, status in [(there, 503), (here, 200)]:
         offered = cluster.ask("POST", "/v1/layouts", layout, api=api)["hash"]
         put = f"/v1/datasets/{upload['x0']}/blocks/0/rows?layout={offered}"
         assert cluster.call("PUT", put, patch, api=api)[0] == status
-        assert cluster.call("POST", "/v1/makings", making, api=api)[0] == status
+
+    vector = {"model": job["model"], "key": "astray"}
+    making = {"product": {"rhs": vector}, "recipe": {"rhs": {"model": job["model"], "edits": []}}, "blocks": [0]}
+    (made,) = cluster.ask("POST", "/v1/makings", making, api=there)["hashes"]["0"]
+    held = f"/v1/datasets/{upload['rhs']}/blocks/0?hash={made}"
+    copies = wait_until(lambda: cluster.ask("GET", f"/v1/datasets/{upload['rhs']}/sites/site0")[0]["copies"], "a copy")
+    assert cluster.call("GET", held, api=copies[0]["api"])[0] == 200 != cluster.call("GET", held, api=there)[0]

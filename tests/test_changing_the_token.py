@@ -4,12 +4,17 @@ import secrets
 
 from lab import wait_until
 from operated_cluster import OperatedCluster
+from test_zarr import plain, write
 
 
 def test_no_member_of_a_batch_fails_while_the_workers_have_different_tokens(tmp_path):
-    members = [{"edits": [{"row": 5, "column": 7, "layer": 3, "add": -rate}]} for rate in range(1, 9)]
+    """Members are made through the leads, which takes no token. But each site is asked whether their wells are in active cells."""
+    model = plain(20)
+    model["active"] = ~(model.x.isin(model.x[2::10]) & model.y.isin(model.y[2::10]) & (model.layer == 1))
+    cells = [{"row": row, "column": column, "layer": 2} for row in (5, 15) for column in (5, 15)]
+    members = [{"edits": [cell | {"add": -rate} for cell in cells]} for rate in range(1, 9)]
     with OperatedCluster(tmp_path, "--sites=2", "--workers=4") as cluster:
-        cluster.run("load", "basin:side=20", "--blocks", 4).json()
+        cluster.run("load", write(model, tmp_path / "plain.zarr"), "--blocks", 4).json()
         leading = cluster.workers.index(cluster.run("workers").json()["coordinator_machine"])
         near, far = (cluster.workers[:2], cluster.workers[2:])[:: 1 if leading < 2 else -1]
 
@@ -22,7 +27,7 @@ def test_no_member_of_a_batch_fails_while_the_workers_have_different_tokens(tmp_
         token = secrets.token_hex(32)
         (cluster.authority.parent / "token").write_text(token + "\n")
         restart(far)
-        plan = {"each": {"model": "basin"}, "members": members}
+        plan = {"each": {"model": "plain"}, "members": members}
         batch = cluster.ask("POST", "/v1/batches", plan, api=cluster.apis[leading])["id"]
         read = "GET", f"/v1/batches/{batch}"
         wait_until(lambda: b"Bearer" in cluster.call(*read, api=cluster.apis[leading])[1], "a worker to be refused")

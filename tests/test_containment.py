@@ -549,7 +549,8 @@ def test_requests_that_ask_for_too_much_are_refused_and_kill_nobody(small_worker
     )
     block = {"site": 0, "rows": cells, "cost": 1, "span": {"start": 0, "end": cells}, "tile": square(16_000)}
     huge = layout | {"unknowns": cells, "grid": wide["grid"], "origin": wide["origin"], "blocks": [block]}
-    making = {"recipe": {"layered": [huge, []]}, "datasets": [7, 8], "blocks": [[0, None]]}
+    product = {"rhs": {"model": vector["model"], "key": "huge"}}
+    making = {"product": product, "recipe": {"layered": [huge, []]}, "blocks": [0]}
     assert "one block would take" in refusal("/v1/makings", making)
 
     assert "does not fit in memory" in refusal("/v1/models", {"name": "vast", "gallery": "ragged:side=50000"})

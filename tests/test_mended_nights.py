@@ -1,4 +1,4 @@
-"""A night's head start serves the submission that caused it, and no other."""
+"""What is made for a night serves the submission that caused it, and no other."""
 
 import pytest
 
@@ -22,17 +22,22 @@ def test_a_mended_night_is_accepted_under_the_key_that_was_refused(connected, tm
         assert connected.watch(job).certified().rhs_hash == expected
 
 
-def test_a_night_is_answered_from_its_head_start(tmp_path, monkeypatch):
+def test_a_night_begins_before_it_is_submitted_and_keeps_that_run(tmp_path, monkeypatch):
     monkeypatch.setenv("FREEWHEEL_LOG", "info,timeline=debug")
     model = plain(60)
     store = write_stresses(model, tmp_path / "night.zarr")
     with LocalCluster(tmp_path, "--workers=6") as cluster:
         connected = freewheel.connect(cluster.apis, cluster.authority.parent)
         connected.load("plain", write(model, tmp_path / "model.zarr"), blocks=12)
+        layered.night("plain", store, connected)
+        assert any("kept the run that it had begun" in log.read_text() for log in cluster.folder.glob("worker*/log"))
 
-        def has_head_start():
-            layered.night("plain", store, connected)
-            return any("answered from its head start" in log.read_text() for log in cluster.folder.glob("worker*/log"))
 
-        # With no slow link between the sites, a submission may overtake the orders.
-        assert any(has_head_start() for _ in range(30))
+def test_a_night_of_more_files_than_the_leads_would_list_has_the_same_equations(connected, tmp_path):
+    """Each worker reads hundreds, so its reviewer fetches their hashes from it."""
+    model = plain(60)
+    connected.load("shredded", write(model, tmp_path / "model.zarr"), blocks=3)
+    whole = write_stresses(model, tmp_path / "whole.zarr")
+    shredded = write_stresses(model, tmp_path / "shredded.zarr", encoding={"recharge": {"chunks": (2, 2)}})
+    hashes = {layered.night("shredded", store, connected).certificate.rhs_hash for store in (whole, shredded)}
+    assert len(hashes) == 1

@@ -343,15 +343,12 @@ def test_nobody_writes_the_request_that_the_cluster_repeats_when_a_site_is_lost(
 def test_a_job_that_hides_its_own_matrix_proves_nothing_of_the_models(cluster, ada, bob, tmp_path):
     leaky = plain(24).assign(general_head=lambda it: 0 * it["k"] + 25, general_head_conductance=0.05)
     model = ada.run("load", write(leaky, tmp_path / "leaky.zarr"), "--blocks", 1).json()["id"]
-    dataset = bob.ask("POST", "/v1/uploads", job := {"model": "leaky", "key": "hidden"})["rhs"]
-    (site,) = bob.ask("GET", f"/v1/models/{model}/layout")["sites"]
-    (place,) = bob.ask("GET", f"/v1/datasets/{dataset}/sites/{site}")
+    job = {"model": "leaky", "key": "hidden"}
     departure = {"changes": [{"variable": "general_head_conductance", "scale": 1e6}], "replaced": [], "multipliers": []}
     recipe = {"forced": [{"model": model, "departure": departure, "marks": []}, []]}
-    making = {"recipe": recipe, "datasets": [dataset], "blocks": [[0, place["mirror"]]]}
-    made = cluster.ask("POST", "/v1/makings", making, token=bob.token, api=place["home"])
+    made = bob.ask("POST", "/v1/makings", {"product": {"rhs": job | {"model": model}}, "recipe": recipe})
     assert made["marks_of_matrices"]
-    job |= {"rhs": {"dataset": dataset, "blocks": made["hashes"][0]}, "max_error": 1e-3}
+    job |= {"rhs": {"dataset": made["datasets"][0], "blocks": made["hashes"]["0"]}, "max_error": 1e-3}
     url = f"/v1/jobs/{bob.ask('POST', '/v1/jobs', job)['id']}"
     wait_until(lambda: bob.ask("GET", url)["state"] == "not-certified", "it to end by itself")
     assert "changes the model's matrix" in bob.ask("GET", url)["message"]

@@ -14,4 +14,6 @@ Tests: `tests/test_changing_the_token.py::test_no_member_of_a_batch_fails_while_
 
 **Cost.** A series waits, and says why, for as long as the workers' tokens differ.
 
+**Since.** Members are now made through the leads, so plain edits no longer wait for the token. The test uses wells on a model with inactive cells, which are looked up at each site.
+
 **Attempt to break it.** An independent tester ran the first case again, and twice changed the token at two sites under a simulation and 450 members with conductivities, stresses and edits. No member failed, no simulation stopped, and the batches of 450 left no model behind.

@@ -4,21 +4,20 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use freewheel_layered::{Aquifer, History, Reading, Seals};
 use freewheel_model::{BlockId, Hash, Layout, Origin, Tile};
+use freewheel_protocol::{ModelId, Product};
 use futures::{StreamExt, TryStreamExt, stream};
-use serde_json::json;
 
 use super::{
-    Call, Client, Layered, Progress, ReadBy,
+    Call, Client, Layered, ReadBy,
     assembly::origin,
-    commission::Commission,
     copies::{self, quick},
     fresh_key,
+    making::Preparation,
     pinning::Sources,
-    upload::Reservation,
 };
 use crate::{
     Error, Result, blocking,
-    json::{BeginUpload, Changed, Past, Pinned, Recipe, Survey, Uploading},
+    json::{Changed, Past, Pinned, Recipe, Survey},
 };
 
 const MOST_WINDOWS_AT_ONCE: usize = 128;
@@ -103,33 +102,28 @@ impl Client {
 
     /// Refuses heads from elsewhere that a step could not start from. Their copy lapses, as any upload does that no job takes.
     pub async fn rehearse_past(&self, model: u64, order: PastOrder<'_>, layout: &Arc<Layout>) -> Result<()> {
-        let call = &Call::post("/v1/uploads", &BeginUpload { model: model.to_string(), key: fresh_key() });
-        let copy = || async move {
-            let uploading: Uploading = self.ask(call.clone()).await?;
-            let (client, layout, call) = (self.clone(), layout.clone(), call.clone());
-            self.copy_past(order, &Reservation { client, layout, call, answer: json!(uploading) }, &uploading).await
-        };
-        self.until_uploaded(copy).await.map(drop)
+        let key = &fresh_key();
+        self.until_uploaded(|| self.copy_past(order, model, key, layout)).await.map(drop)
     }
 
     /// Has the workers store a time step's past in the place of its guess.
     pub(super) async fn copy_past(
         &self,
         PastOrder { past, stores, changed }: PastOrder<'_>,
-        reservation: &Reservation,
-        uploading: &Uploading,
+        model: u64,
+        key: &str,
+        layout: &Layout,
     ) -> Result<Pinned> {
         let sources = match past {
-            Past::Store(path) => {
-                Sources::default().and_store(path, &self.contents_for(stores, &reservation.layout, path).await?)
-            }
+            Past::Store(path) => Sources::default().and_store(path, &self.contents_for(stores, layout, path).await?),
             Past::Job(_) => Sources::default(),
-            Past::InitialHeads => Sources::of_model(&reservation.layout).and_fields(changed),
+            Past::InitialHeads => Sources::of_model(layout).and_fields(changed),
         };
-        let recipe = Recipe::Past(uploading.model, past.clone(), changed.changes.clone());
-        let mut commission = Commission::new(reservation, &recipe, [uploading.x0]);
-        let [heads] = commission.fulfil(&Progress::default()).await?;
-        commission.hold_to(&sources).await.map(|()| heads)
+        let recipe = Recipe::Past(model, past.clone(), changed.changes.clone());
+        let product = Product::Guess { key: key.into(), model: ModelId(model) };
+        let mut preparation = Preparation::new(self, layout, product, &recipe);
+        let [heads] = preparation.fulfil().await?;
+        preparation.hold_to(&sources).await.map(|()| heads)
     }
 }
 

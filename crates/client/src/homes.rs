@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use freewheel_model::BlockId;
+use freewheel_model::{BlockId, Layout};
 use tokio::{
     sync::watch,
     time::{Instant, sleep},
@@ -23,7 +23,11 @@ use crate::{Error, ErrorKind, Result, json::Place};
 const LOOK_AGAIN: Duration = Duration::from_millis(300);
 const LOOK_AGAIN_PER_BLOCK: Duration = Duration::from_micros(500);
 /// Time for a lead to find other homes, once a worker has said that it cannot store.
-const REHOUSING: Duration = Duration::from_secs(2);
+pub(super) const REHOUSING: Duration = Duration::from_secs(2);
+
+pub(super) fn between_looks(layout: &Layout) -> Duration {
+    LOOK_AGAIN + LOOK_AGAIN_PER_BLOCK * layout.blocks.len() as u32
+}
 
 pub(super) struct Homes<'a> {
     reservation: &'a Reservation,
@@ -84,10 +88,9 @@ impl<'a> Homes<'a> {
     /// Runs a round of requests to the homes of these places, and meanwhile fails those that the leads give up.
     pub async fn watch_over<T>(&self, places: &[Place], round: impl Future<Output = T>) -> T {
         let homes = |places: &[Place]| BTreeSet::from_iter(places.iter().filter_map(|place| place.home.clone()));
-        let gap = LOOK_AGAIN + LOOK_AGAIN_PER_BLOCK * self.reservation.layout.blocks.len() as u32;
         let watch = async {
             loop {
-                sleep(gap).await;
+                sleep(between_looks(&self.reservation.layout)).await;
                 let Ok(latest) = self.reservation.places(self.dataset).await else { continue };
                 for home in homes(places).difference(&homes(&latest)) {
                     self.fail(home, Error::unavailable(format!("{home} has been lost or set aside")));

@@ -8,7 +8,6 @@ mod call;
 pub mod caller;
 mod census;
 mod collecting;
-mod commission;
 mod connector;
 mod copies;
 mod cutting;
@@ -31,6 +30,7 @@ mod last;
 mod layered;
 mod load;
 mod made_rhs;
+mod making;
 mod map;
 mod numbering;
 mod observing;
@@ -80,6 +80,7 @@ pub use last::Among;
 pub use layered::{Layered, ReadBy};
 pub use load::Source;
 pub use made_rhs::{MadeRhs, RhsOrder};
+pub use making::Maker;
 use patience::Patience;
 pub use pinning::Sources;
 pub use read::Reader;
@@ -99,8 +100,6 @@ const DEFAULT_PATIENCE: Duration = Duration::from_secs(60);
 pub struct Client {
     shared: Arc<Shared>,
     patience: Duration,
-    /// The one that was given to the submission in hand.
-    head_start: Option<String>,
     on_a_move: Option<fn(&str)>,
     /// The coordinator has waited for the sites that cannot store, so a share is kept open for none of them.
     has_waited_for_sites: bool,
@@ -168,7 +167,6 @@ impl Client {
         Self {
             shared: Arc::new(shared),
             patience: DEFAULT_PATIENCE,
-            head_start: None,
             on_a_move: None,
             has_waited_for_sites: false,
             caller: None,
@@ -178,10 +176,6 @@ impl Client {
     /// How long to go on trying when nothing gets through.
     pub fn with_patience(self, patience: Duration) -> Self {
         Self { patience, ..self }
-    }
-
-    pub fn with_head_start(self, head_start: String) -> Self {
-        Self { head_start: Some(head_start), ..self }
     }
 
     pub fn is_embedded(&self) -> bool {

@@ -4,18 +4,19 @@ use std::sync::Arc;
 
 use freewheel_layered::results::Timetable;
 use freewheel_model::Layout;
-use serde_json::json;
+use freewheel_protocol::{ModelId, Product};
 
-use super::{Call, Client, PastOrder, Progress, commission::Commission, pinning::Sources, upload::Reservation};
+use super::{Client, Maker, PastOrder, making::Preparation, pinning::Sources};
 use crate::{
     Result,
-    json::{BeginUpload, Forced, Job, Pinned, Recipe, Uploading},
+    json::{Forced, Job, Pinned, Recipe},
 };
 
 /// What is to be made, for the job with this key on this model.
 #[derive(Clone, Copy)]
 pub struct RhsOrder<'a> {
-    pub model: &'a str,
+    pub maker: &'a dyn Maker,
+    pub model: u64,
     pub key: &'a str,
     pub layout: &'a Arc<Layout>,
     pub recipe: &'a Recipe,
@@ -40,39 +41,38 @@ impl Client {
     /// and what has been lost is made again before the next.
     pub async fn submit_made<F: Future<Output = Result<Job>>>(
         &self,
-        RhsOrder { model, key, layout, recipe, past }: RhsOrder<'_>,
+        RhsOrder { maker, model, key, layout, recipe, past }: RhsOrder<'_>,
         sources: impl Future<Output = Result<Sources>>,
         submit: impl Fn(MadeRhs) -> F,
     ) -> Result<Job> {
-        let call = Call::post("/v1/uploads", &BeginUpload { model: model.into(), key: key.into() });
-        let uploading: Uploading = self.ask(call.clone()).await?;
-        let reservation = Reservation { client: self.clone(), layout: layout.clone(), call, answer: json!(uploading) };
-        let (mut commission, mut patience) = (Commission::new(&reservation, recipe, [uploading.rhs]), None);
-        let [mut rhs] = commission.fulfil(&Progress::default()).await?;
+        let product = Product::Rhs { key: key.into(), model: ModelId(model) };
+        let (mut preparation, mut patience) = (Preparation::new(self, layout, product, recipe), None);
+        preparation.maker = maker;
+        let [mut rhs] = preparation.fulfil().await?;
         let sources = sources.await?;
         // A boundary that has come or gone may have moored an island or set one adrift, which no block can tell by itself.
-        let marked = match (recipe, commission.own_islands()) {
+        let marked = match (recipe, preparation.own_islands()) {
             (Recipe::Forced(forced, edits), Some((marks, blocks))) => {
                 Some((Recipe::Forced(Forced { marks, ..forced.clone() }, edits.clone()), blocks))
             }
             _ => None,
         };
         if let Some((recipe, blocks)) = &marked {
-            [rhs] = commission.remake(recipe, blocks).await?;
+            [rhs] = preparation.remake(recipe, blocks).await?;
         }
         loop {
-            commission.hold_to(&sources).await?;
+            preparation.hold_to(&sources).await?;
             let past = match past {
-                Some(order) => Some(self.copy_past(order, &reservation, &uploading).await?),
+                Some(order) => Some(self.copy_past(order, model, key, layout).await?),
                 None => None,
             };
-            let (matrix, varied_blocks) = (commission.matrix(), commission.varied_blocks());
-            match submit(MadeRhs { rhs, past, matrix, varied_blocks, timetable: commission.timetable.clone() }).await {
+            let (matrix, varied_blocks) = (preparation.matrix(), preparation.varied_blocks());
+            match submit(MadeRhs { rhs, past, matrix, varied_blocks, timetable: preparation.timetable() }).await {
                 // A worker may have died with the only copy of a block.
                 Err(error) => patience.get_or_insert_with(|| self.patience()).endure(error).await?,
                 acknowledged => return acknowledged,
             }
-            [rhs] = commission.fulfil(&Progress::default()).await?;
+            [rhs] = preparation.fulfil().await?;
         }
     }
 }

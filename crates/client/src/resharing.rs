@@ -4,17 +4,16 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use freewheel_model::{Layout, SiteShare};
-use serde_json::json;
+use freewheel_protocol::{ModelId, Product};
 
 use super::{
-    Call, Client, Progress, ReadBy, commission::Commission, cutting::SMALL, derived::Label, escaped,
-    holders::places_call, pinning::Sources, upload::Reservation,
+    Call, Client, Progress, ReadBy, cutting::SMALL, derived::Label, escaped, holders::places_call, making::Preparation,
+    pinning::Sources,
 };
 use crate::{
     Error, ErrorKind, Result,
     json::{
-        BeginLoad, BeginUpload, Copied, GetPlaces, Model, Pinned, Place, Recipe, Simulation, SimulationState,
-        StoredVector, Uploading, Which,
+        BeginLoad, Copied, GetPlaces, Model, Pinned, Place, Recipe, Simulation, SimulationState, StoredVector, Which,
     },
 };
 
@@ -211,11 +210,9 @@ impl Client {
     /// `None` if that fails, and the guess `is_spare`.
     pub async fn carry(&self, job: u64, model: u64, key: &str, is_spare: bool) -> Result<Option<Pinned>> {
         const PATIENCE_FOR_A_SPARE: Duration = Duration::from_secs(3);
-        let (mut reservation, uploading) = self.reserve_vectors(model, key).await?;
-        if is_spare {
-            reservation.client = self.clone().with_patience(PATIENCE_FOR_A_SPARE);
-        }
-        match reservation.copy(Copied::Result(job), uploading.x0).await {
+        let client = if is_spare { &self.clone().with_patience(PATIENCE_FOR_A_SPARE) } else { self };
+        let (product, layout) = (Product::Guess { key: key.into(), model: ModelId(model) }, self.layout(model).await?);
+        match client.copy(Copied::Result(job), product, layout).await {
             Ok(guess) => Ok(Some(guess)),
             Err(error) if is_spare && error.kind != ErrorKind::UploadExpired => {
                 tracing::warn!("the result of job {job} could not be copied, so a job starts without it: {error}");
@@ -227,28 +224,18 @@ impl Client {
 
     /// Copies a job's right-hand side likewise, for a repeat of its submission.
     pub async fn carry_rhs(&self, job: u64, model: u64, key: &str) -> Result<Pinned> {
-        let (reservation, uploading) = self.reserve_vectors(model, key).await?;
-        reservation.copy(Copied::Rhs(job), uploading.rhs).await
+        let product = Product::Rhs { key: key.into(), model: ModelId(model) };
+        self.copy(Copied::Rhs(job), product, self.layout(model).await?).await
     }
 
     /// The same for the guess that was uploaded with it.
     pub async fn carry_guess(&self, job: u64, model: u64, key: &str) -> Result<Pinned> {
-        let (reservation, uploading) = self.reserve_vectors(model, key).await?;
-        reservation.copy(Copied::Guess(job), uploading.x0).await
+        let product = Product::Guess { key: key.into(), model: ModelId(model) };
+        self.copy(Copied::Guess(job), product, self.layout(model).await?).await
     }
 
-    async fn reserve_vectors(&self, model: u64, key: &str) -> Result<(Reservation, Uploading)> {
-        let layout = self.layout(model).await?;
-        let call = Call::post("/v1/uploads", &BeginUpload { model: model.to_string(), key: key.into() });
-        let uploading: Uploading = self.ask(call.clone()).await?;
-        Ok((Reservation { client: self.clone(), layout, call, answer: json!(uploading) }, uploading))
-    }
-}
-
-impl Reservation {
-    async fn copy(&self, copied: Copied, dataset: u64) -> Result<Pinned> {
-        let recipe = Recipe::Copy(copied, self.layout.clone());
-        let [copy] = Commission::new(self, &recipe, [dataset]).fulfil(&Progress::default()).await?;
+    async fn copy(&self, copied: Copied, product: Product, layout: Arc<Layout>) -> Result<Pinned> {
+        let [copy] = Preparation::new(self, &layout, product, &Recipe::Copy(copied, layout.clone())).fulfil().await?;
         Ok(copy)
     }
 }

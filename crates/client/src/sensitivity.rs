@@ -101,7 +101,7 @@ impl Client {
                 }
             };
             let submission = &JobRequest { model: model.id.to_string(), ..submission.clone() };
-            let order = RhsOrder { model: &submission.model, key: &key, layout: &layout, recipe: &rhs, past: None };
+            let order = RhsOrder { maker: self, model: model.id, key: &key, layout: &layout, recipe: &rhs, past: None };
             let post = |MadeRhs { rhs, .. }| async move {
                 self.ask_once(&Call::post("/v1/jobs", &JobRequest { rhs: Some(rhs), ..submission.clone() })).await
             };

@@ -48,6 +48,22 @@ pub(super) enum Contents {
     Vector { rows: Pinned, extent: Extent },
 }
 
+impl Client {
+    /// Where each block of a dataset is, or should go.
+    pub(super) async fn places_to_upload(&self, layout: &Layout, dataset: u64) -> Result<Vec<Place>> {
+        let calls: Vec<_> = layout.distinct_sites().into_iter().map(|site| places_call(dataset, site)).collect();
+        let sites = calls.iter().map(|call| self.ask_once::<Vec<Place>>(call));
+        // A site takes a reservation that was forgotten for a deleted dataset. Its coordinator can say what has happened.
+        let forgotten =
+            |error: Error| if error.is_of_a_deletion() { Error::unavailable(Refusal::UploadExpired) } else { error };
+        let mut places = try_join_all(sites.collect::<Vec<_>>()).await.map_err(forgotten)?.concat();
+        places.retain(|place| BlockId(place.block) != Dataset::MANIFEST);
+        places.sort_by_key(|place| place.block);
+        let are_whole = places.iter().map(|place| BlockId(place.block)).eq(layout.block_ids());
+        if are_whole { Ok(places) } else { Err(Error::unavailable("some site has not yet heard of the upload")) }
+    }
+}
+
 impl Reservation {
     pub fn parcel<F: Future<Output = Result<Bytes>> + Send + 'static>(
         &self,
@@ -59,18 +75,8 @@ impl Reservation {
         Parcel { reservation: self, dataset, homes: Homes::new(self, dataset), contents, make, sent: BTreeMap::new() }
     }
 
-    /// Where each block of a dataset is, or should go.
     pub async fn places(&self, dataset: u64) -> Result<Vec<Place>> {
-        let calls: Vec<_> = self.layout.distinct_sites().into_iter().map(|site| places_call(dataset, site)).collect();
-        let sites = calls.iter().map(|call| self.client.ask_once::<Vec<Place>>(call));
-        // A site takes a reservation that was forgotten for a deleted dataset. The next check says what has happened.
-        let forgotten =
-            |error: Error| if error.is_of_a_deletion() { Error::unavailable(Refusal::UploadExpired) } else { error };
-        let mut places = try_join_all(sites.collect::<Vec<_>>()).await.map_err(forgotten)?.concat();
-        places.retain(|place| BlockId(place.block) != Dataset::MANIFEST);
-        places.sort_by_key(|place| place.block);
-        let are_whole = places.iter().map(|place| BlockId(place.block)).eq(self.layout.block_ids());
-        if are_whole { Ok(places) } else { Err(Error::unavailable("some site has not yet heard of the upload")) }
+        self.client.places_to_upload(&self.layout, dataset).await
     }
 
     /// What a worker found deleted may be this very upload's rows, if the reservation has been forgotten.

@@ -106,6 +106,8 @@ pub enum Input {
     Crashed(Culprit, String),
     /// A blob is synced on this worker's disk: one that it saved, or that a peer or a client sent.
     Saved(BlobName),
+    /// A commission has ended. Its blobs are also told of one by one, as they are [saved](Self::Saved).
+    Made(crate::CommissionId, Result<crate::Made, Refusal>),
     /// A blob could not be written, whoever sent it.
     SaveFailed {
         reason: String,
@@ -195,8 +197,8 @@ pub enum Output {
     /// up whatever is not among them. Best effort, and repeated while any is left.
     Ship(Vec<Shipment>),
     Delete(BlobName),
-    /// Best effort. What is made comes back as [`Input::Saved`].
-    Commission(Commission),
+    /// All that are under way. Begin the new ones, drop those that are no longer listed, and answer [`Input::Made`].
+    Commissions(Arc<[crate::Commission]>),
     /// All the chores that are wanted now. Begin the new ones, drop those that are no longer listed, and
     /// [say](Request::EndChore) how each has ended, until that is answered.
     Chores(Arc<[crate::Chore]>),
@@ -239,15 +241,6 @@ pub struct Shipment {
     pub to: WorkerId,
     pub site: String,
     pub bytes_per_s: u64,
-}
-
-/// Blocks of a dataset to make and save, from a recipe that only [its sender](Request::Anticipate) and the driver understand.
-#[derive(Debug)]
-pub struct Commission {
-    pub recipe: Bytes,
-    pub dataset: crate::DatasetId,
-    /// Each with its mirror.
-    pub blocks: Vec<(freewheel_model::BlockId, Option<WorkerId>)>,
 }
 
 /// An atomic, linearizable step of the store that holds what must be agreed.

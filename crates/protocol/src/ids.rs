@@ -122,10 +122,11 @@ numbers! {
     Incarnation,
     /// Orders the holders of a seat: the revision at which one claimed it.
     Term,
-    /// This number and the six below it come from one sequence that only rises, whoever the coordinator is.
+    /// This number and the seven below it come from one sequence that only rises, whoever the coordinator is.
     ModelId,
     JobId,
     SeriesId,
+    MakingId,
     /// Something stored with a blob for each block of a model: its rows, or a vector.
     DatasetId,
     /// A snapshot that is kept is stored as the dataset of the same number.

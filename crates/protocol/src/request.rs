@@ -4,15 +4,15 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use freewheel_certificate::Tolerance;
 use freewheel_iteration::{Method, UnitId};
 use freewheel_model::{BlockId, Forcing, Gallery, Hash, InactiveWells, Layout, StatedUnits};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ChoreId, ChoreOutcome, Dataset, DatasetId, Derivation, Freshness, JobId, JobKind, JobRecord, KeyDigest, Manifest,
-    Membership, ModelId, ModelRecord, SeriesId, SeriesNews, SeriesRecord, SeriesRequest, Token, User, WorkerId,
+    ChoreId, ChoreOutcome, Dataset, DatasetId, Derivation, Freshness, JobId, JobKind, JobRecord, KeyDigest,
+    MakingOutcome, MakingRequest, Manifest, Membership, ModelId, ModelRecord, SeriesId, SeriesNews, SeriesRecord,
+    SeriesRequest, Token, User, WorkerId,
 };
 
 /// The most blocks that a model may have, so that its layout and hashes fit in one write to the store.
@@ -57,17 +57,12 @@ pub enum Request {
         key: String,
         model: ModelId,
     },
-    /// Begins the run of a job that is about to be submitted with this key's reserved right-hand side, which the workers
-    /// [make](crate::Commission) from the recipe meanwhile: [`Reply::Done`]. It is only a hint, and nothing is promised.
-    Anticipate {
-        /// Without its right-hand side.
-        spec: Box<JobSpec>,
-        recipe: Bytes,
-        /// Stands for the recipe where crashes are counted. Unlike that, it is the same in each try.
-        work: Hash,
-    },
-    /// Says that the job with this key is no longer to be anticipated: [`Reply::Done`].
-    Withdraw(String),
+    /// Begins to have datasets made: [`Reply::Making`]. That goes on for as long as it is watched.
+    Make(Box<MakingRequest>),
+    /// Waits for the outcome of the making with this nonce, or for a few seconds: [`Reply::Made`].
+    WatchMaking(Hash),
+    /// Gives it up, with any job that it has begun and that has not been submitted: [`Reply::Done`].
+    EndMaking(Hash),
     /// Waits until the job is acknowledged: [`Reply::Job`].
     Submit(JobSpec),
     /// Waits for a committed record of a later version, or one that has ended: [`Reply::Job`].
@@ -185,8 +180,8 @@ impl Request {
                 | Self::Vouch
                 | Self::MayStore(_)
                 | Self::EndChore { .. }
-                | Self::Anticipate { .. }
-                | Self::Withdraw(_)
+                | Self::WatchMaking(_)
+                | Self::EndMaking(_)
                 | Self::Reach(_)
                 | Self::Cluster
                 | Self::Losses { .. }
@@ -359,6 +354,8 @@ pub enum Reply {
     Loading { model: ModelId, rows: DatasetId, rhs: DatasetId },
     Model(Arc<ModelRecord>),
     Uploads { rhs: DatasetId, guess: DatasetId },
+    Making(Vec<DatasetId>),
+    Made(Option<MakingOutcome>),
     Job(Box<JobRecord>),
     Series(Arc<SeriesRecord>),
     SeriesNews(SeriesNews),

@@ -27,7 +27,7 @@ fn assert_clean(simulate: fn(u64) -> Result<Statistics, Breach>, seeds: Vec<u64>
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
-    let having = ["reports recomputed", "jobs paused", "workers drained", "jobs certified by tiers"];
+    let having = ["reports recomputed", "jobs paused", "workers drained", "jobs certified by tiers", "makings"];
     let aims = ["faults aimed at the host of an upper tier", "faults before a running job's first report"];
     assert_clean(simulate, (0..160).collect(), &[&having[..], &aims, &["faults: Destroy", "faults: Rot"]].concat());
 }

@@ -146,6 +146,25 @@ impl From<Refusal> for Error {
     }
 }
 
+/// For a failure that the protocol is to carry.
+impl From<Error> for Refusal {
+    fn from(Error { kind, message }: Error) -> Self {
+        match kind {
+            ErrorKind::Invalid => Self::Invalid(message),
+            ErrorKind::Forbidden => Self::Forbidden(message),
+            ErrorKind::NotFound => Self::NotFound(message),
+            ErrorKind::Conflict => Self::Conflict(message),
+            ErrorKind::Stale => Self::Stale(message),
+            ErrorKind::UploadExpired => Self::UploadExpired,
+            // Workers refuse one another's token while it is being changed.
+            ErrorKind::Unavailable | ErrorKind::Unauthorized => Self::OutOfReach(message),
+            ErrorKind::Storage => Self::Storage(message),
+            ErrorKind::TooLarge => Self::TooLarge(message),
+            ErrorKind::Defect => Self::Defect(message),
+        }
+    }
+}
+
 impl From<Defect> for Error {
     fn from(defect: Defect) -> Self {
         Self::new(ErrorKind::Defect, defect)

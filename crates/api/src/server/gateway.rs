@@ -2,7 +2,11 @@
 //!
 //! A trip between sites takes as long as a sweep or two, so nothing immutable is read twice.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, Weak},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use freewheel_layered::Intake;
@@ -14,7 +18,11 @@ use freewheel_protocol::{
 };
 use futures::{TryFutureExt, future::Either};
 use quick_cache::sync::Cache;
-use tokio::sync::{Notify, Semaphore};
+use serde_json::value::RawValue;
+use tokio::{
+    sync::{Notify, Semaphore},
+    task::JoinSet,
+};
 
 use crate::{Client, Error, Result, advancing::Turns, blocking, hedge};
 
@@ -89,7 +97,10 @@ pub(crate) struct Gateway {
     pub(super) listings: super::listing::Listings,
     pub(super) loaded_stores: super::rights::LoadedStores,
     pub(super) watches: super::watch::Watches,
-    pub(super) head_start: super::anticipation::HeadStart,
+    /// What its commissions have found, if that was too long to be sent.
+    pub(super) findings: Mutex<BTreeMap<String, Box<RawValue>>>,
+    /// The task that takes an embedded worker's commissions.
+    pub(super) taking_commissions: Mutex<Weak<JoinSet<()>>>,
     pub(super) drained: Notify,
     /// All who ask for a drain wait for the same one.
     pub(super) drain: tokio::sync::OnceCell<()>,
@@ -133,7 +144,8 @@ impl Gateway {
             listings: Default::default(),
             loaded_stores: Default::default(),
             watches: Default::default(),
-            head_start: Default::default(),
+            findings: Mutex::default(),
+            taking_commissions: Mutex::default(),
             drained: Notify::new(),
             drain: tokio::sync::OnceCell::new(),
             was_asked_to_drain: false.into(),
@@ -223,7 +235,7 @@ impl Gateway {
         find_model(&self.read_nearby(vec![keys_for(name)]).await?.models, name).cloned()
     }
 
-    /// Whether the homes of blocks are served, and so take [commissions](super::anticipation).
+    /// Whether it is in a cluster, and not embedded.
     pub(super) fn is_served(&self) -> bool {
         self.client.is_some()
     }

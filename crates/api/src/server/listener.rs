@@ -27,8 +27,8 @@ use tower::{BoxError, ServiceExt};
 use super::{
     Gateway,
     admission::{Admission, Seat},
-    anticipation::take_commissions,
     chores::do_chores,
+    commissions::do_commissions,
     doorman::{self, Doorman},
     page,
     pauses::{Arrival, Pauses},
@@ -75,7 +75,7 @@ impl Server {
         tokio::select! {
             () = self.accept(listener) => {}
             () = do_chores(self.gateway.clone(), self.client.clone()) => {}
-            () = take_commissions(self.gateway.clone(), self.client.clone()) => {}
+            () = do_commissions(self.gateway.clone(), self.client.clone()) => {}
             () = self.gateway.handle.stay_on_the_roster() => {}
             // The pause lets the answer out.
             () = self.gateway.drained.notified() => sleep(Duration::from_millis(200)).await,

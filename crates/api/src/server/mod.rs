@@ -1,13 +1,13 @@
 //! The routes that every worker serves. Any worker can answer for the whole cluster.
 
 mod admission;
-mod anticipation;
 mod batches;
 mod blocks;
 mod changes;
 mod checkup;
 mod chores;
 mod cluster;
+mod commissions;
 mod doorman;
 mod elsewhere;
 mod exports;
@@ -32,6 +32,7 @@ mod pasts;
 mod pauses;
 mod queries;
 mod ranges;
+mod recipes;
 mod relay;
 mod rescues;
 mod rights;
@@ -103,6 +104,7 @@ fn routes() -> Routes {
         blocks::routes(),
         uploads::routes(),
         makings::routes(),
+        commissions::routes(),
         layered::routes(),
         sensitivity::routes(),
         shortfall::routes(),

@@ -88,6 +88,7 @@ const SUBMITTERS: &[&str] = &[
     "POST /v1/loads",
     "POST /v1/loads/{model}/finish",
     "POST /v1/makings",
+    "POST /v1/makings/findings",
     "POST /v1/models",
     "DELETE /v1/models/{model}",
     "POST /v1/series/{series}/collected",

@@ -10,7 +10,8 @@ use std::{
 };
 
 use freewheel_protocol::{
-    Chore, Commission, Config, Input, Lineage, Output, Refusal, Reply, Request, RequestId, Task, Worker,
+    Chore, Commission, CommissionId, Config, Input, Lineage, Made, Output, Refusal, Reply, Request, RequestId, Task,
+    Worker,
 };
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -28,7 +29,6 @@ use crate::{Error, Result};
 
 /// Frames waiting for the worker. When full, sockets are left unread, and channels drop frames.
 const WAITING_FRAMES: usize = 512;
-const WAITING_COMMISSIONS: usize = 4;
 const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
 
 pub enum Command {
@@ -43,6 +43,7 @@ pub enum Command {
     Look,
     /// Asks for [`Worker::site_size_and_absences`].
     Attendance(oneshot::Sender<(u32, u32)>),
+    Made(CommissionId, Result<Made, Refusal>),
     Drain,
     /// Takes back one `Drain`. It goes on if there was another, as on a signal.
     Stay,
@@ -96,7 +97,7 @@ pub fn launch(
     let (services, threads) = (Arc::new(services), Arc::default());
     let (commands, life) = (mpsc::unbounded_channel(), watch::channel(Life::Working));
     let chores = tokio::sync::watch::channel(Arc::default());
-    let commissions = mpsc::channel(WAITING_COMMISSIONS);
+    let commissions = tokio::sync::watch::channel(Arc::default());
     let driver = Arc::new_cyclic(|driver: &Weak<Mutex<Driver>>| {
         let (driver, runtime, mail) = (driver.clone(), thread.runtime.clone(), commands.0.clone());
         let hand_in = move |finished, Place { is_express, is_alone }| {
@@ -139,7 +140,7 @@ pub fn launch(
         life: life.1,
         thread,
         witnessed: 0.into(),
-        commissions: commissions.1.into(),
+        commissions: commissions.1,
         chores: chores.1,
         threads,
     })))
@@ -163,7 +164,7 @@ struct Driver {
     requests_made: u64,
     drains_asked: u64,
     life: watch::Sender<Life>,
-    commissions: mpsc::Sender<Commission>,
+    commissions: tokio::sync::watch::Sender<Arc<[Commission]>>,
     chores: tokio::sync::watch::Sender<Arc<[Chore]>>,
 }
 
@@ -295,6 +296,7 @@ impl Driver {
                 self.handle(Input::Request { id, request, patience });
             }
             Command::Collect(finished) => self.collect(finished),
+            Command::Made(id, outcome) => self.handle(Input::Made(id, outcome)),
             Command::Look => {}
             Command::Attendance(reply) => _ = reply.send(self.worker.site_size_and_absences()),
             Command::Drain => {
@@ -340,7 +342,7 @@ impl Driver {
             Output::Ship(shipments) => services.transport.iter().for_each(|it| it.ship(&shipments)),
             Output::Delete(name) => detach(services.shelf.delete(name)),
             Output::Chores(chores) => drop(self.chores.send(chores)),
-            Output::Commission(commission) => drop(self.commissions.try_send(commission)),
+            Output::Commissions(commissions) => drop(self.commissions.send(commissions)),
             Output::Remember(lineage) => {
                 services.shelf.remember(lineage).unwrap_or_else(|error| self.obey(Command::Fail(error)));
             }

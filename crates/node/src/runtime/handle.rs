@@ -12,11 +12,11 @@ use std::{
 use bytes::Bytes;
 use freewheel_model::Hash;
 use freewheel_protocol::{
-    BlobName, Catalog, Chore, Commission, Config, Entry, Outcome, Refusal, Registration, Reply, Request, Transaction,
-    WorkerId, keys,
+    BlobName, Catalog, Chore, Commission, CommissionId, Config, Entry, Made, Outcome, Refusal, Registration, Reply,
+    Request, Transaction, WorkerId, keys,
 };
 use tokio::{
-    sync::{Mutex, mpsc, oneshot, watch},
+    sync::{mpsc, oneshot, watch},
     time::{Instant, timeout, timeout_at},
 };
 
@@ -52,7 +52,7 @@ pub(super) struct Running {
     /// How many of the store's confirmations clients may be told of.
     pub witnessed: AtomicU64,
     pub threads: Arc<AtomicUsize>,
-    pub commissions: Mutex<mpsc::Receiver<Commission>>,
+    pub commissions: tokio::sync::watch::Receiver<Arc<[Commission]>>,
     pub chores: tokio::sync::watch::Receiver<Arc<[Chore]>>,
 }
 
@@ -110,9 +110,13 @@ impl Handle {
         replied.await.unwrap_or(Err(Refusal::Unavailable))
     }
 
-    /// Waits for the next blocks that this worker is to make ahead of their job. `None` once it has stopped.
-    pub async fn next_commission(&self) -> Option<Commission> {
-        self.0.commissions.lock().await.recv().await
+    /// The blocks that this worker is to make from recipes.
+    pub fn commissions(&self) -> tokio::sync::watch::Receiver<Arc<[Commission]>> {
+        self.0.commissions.clone()
+    }
+
+    pub fn end_commission(&self, id: CommissionId, outcome: Result<Made, Refusal>) {
+        self.0.commands.send(Command::Made(id, outcome)).ok();
     }
 
     /// What this worker wants done for the series that it conducts, while it is the coordinator.

@@ -19,7 +19,7 @@ use crate::{
 
 impl Coordinator {
     pub(super) fn draft_job(&mut self, now: Time, spec: &JobSpec, sites: &Sites) -> Result<JobId, Refusal> {
-        let anticipated = self.drafts.take_anticipated(&spec.key);
+        let unsubmitted = self.drafts.take_unsubmitted(&spec.key);
         check_key(&spec.key)?;
         let model = self.model(spec.model)?;
         check_options(spec.options)?;
@@ -85,7 +85,7 @@ impl Coordinator {
         let owner = spec.member.and_then(|member| self.series(member.series).ok()?.owner.clone());
         let mut record = JobRecord { owner, rhs_gallery, guess, ..JobRecord::queued(id, spec, rhs, method) };
         record.kind = Some(spec.kind.max(self.ledger.wanted.kind_of(&record)));
-        anticipated.iter().for_each(|anticipated| record.succeed(anticipated));
+        unsubmitted.iter().for_each(|unsubmitted| record.succeed(unsubmitted));
         if let Guess::Carried { job, copy: None } = spec.guess {
             let text = format!("started from zero, since part of the result of job {job} is out of reach");
             record.add_event(Event { elapsed_s: 0.0, text });
@@ -96,7 +96,7 @@ impl Coordinator {
         manifests.extend(of_result);
         self.drafts
             .jobs
-            .insert(id, JobDraft { record, manifests, needs, wait: Wait::new(now, id.0), anticipation: None });
+            .insert(id, JobDraft { record, manifests, needs, wait: Wait::new(now, id.0), unsubmitted: None });
         Ok(id)
     }
 

@@ -5,9 +5,13 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use freewheel_model::{Gallery, Layout, StatedUnits, kind::groundwater::FaceRule};
+use freewheel_model::{Gallery, Hash, Layout, StatedUnits, kind::groundwater::FaceRule};
 
-use super::{Coordinator, anticipation::Anticipation, sites::Sites};
+use super::{
+    Coordinator,
+    makings::{MakingDraft, Unsubmitted},
+    sites::Sites,
+};
 use crate::{
     DatasetId, Derivation, JobId, JobRecord, KeyDigest, Manifest, Member, ModelId, ModelRecord, Owner, Refusal, Time,
     name_blocks,
@@ -17,7 +21,7 @@ use crate::{
 const UPLOAD_LIFETIME: Duration = Duration::from_secs(6 * 3600);
 const JOB_LIFETIME: Duration = Duration::from_secs(60);
 /// How long something must stand in a draft's way before the client is told.
-const OBSTACLE_PATIENCE: Duration = Duration::from_secs(8);
+pub(super) const OBSTACLE_PATIENCE: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
 pub(super) struct Drafts {
@@ -27,6 +31,8 @@ pub(super) struct Drafts {
     pub ended_loads: BTreeMap<ModelId, (Result<(), Refusal>, Time)>,
     /// The datasets that are reserved for a job's vectors, by the job's key.
     pub uploads: BTreeMap<String, Uploads>,
+    /// By their nonces.
+    pub makings: BTreeMap<Hash, MakingDraft>,
     pub jobs: BTreeMap<JobId, JobDraft>,
     /// Acknowledged jobs as they will be once they have [moved](super::relocation) with the vectors of a repeat.
     pub moves: BTreeMap<JobId, JobDraft>,
@@ -75,8 +81,7 @@ pub(super) struct JobDraft {
     /// What must be stored before it is acknowledged.
     pub needs: Vec<DatasetId>,
     pub wait: Wait,
-    /// If it has not been submitted yet.
-    pub anticipation: Option<Anticipation>,
+    pub unsubmitted: Option<Unsubmitted>,
 }
 
 pub(super) struct Wait {
@@ -125,7 +130,7 @@ impl Coordinator {
         self.drafts.loads.retain(|_, load| now < load.wait.asked_at + UPLOAD_LIFETIME);
         self.drafts.ended_loads.retain(|_, (_, asked_at)| now < *asked_at + UPLOAD_LIFETIME);
         self.drafts.uploads.retain(|_, uploads| now < uploads.asked_at + UPLOAD_LIFETIME);
-        self.drafts.end_anticipations(now);
+        self.drafts.give_up_unsubmitted(now);
         // One that waits for an absent site would keep its key from a twin.
         let layouts = &self.ledger.wanted.layouts;
         let is_stranded =
@@ -192,7 +197,7 @@ impl Coordinator {
     }
 
     fn admit_job(&mut self, id: JobId, sites: &Sites) -> Option<()> {
-        let draft = self.drafts.jobs.get(&id).filter(|draft| draft.anticipation.is_none())?;
+        let draft = self.drafts.jobs.get(&id).filter(|draft| draft.unsubmitted.is_none())?;
         if draft.record.member.is_some_and(|member| !self.is_vacant(member)) {
             self.drafts.give_up(|draft| draft.record.id == id);
             return None;

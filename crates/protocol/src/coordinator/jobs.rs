@@ -207,9 +207,9 @@ impl Coordinator {
         archived.into_iter().try_fold(true, |all, id| Ok(all && self.ledger.has_at_hand(id)?))
     }
 
-    /// One that is only anticipated does not count.
+    /// One that has yet to be submitted does not count.
     pub(super) fn job_with_key(&self, key: &str) -> Option<&JobRecord> {
-        let is_submitted = |id| self.drafts.jobs.get(&id).is_none_or(|draft| draft.anticipation.is_none());
+        let is_submitted = |id| self.drafts.jobs.get(&id).is_none_or(|draft| draft.unsubmitted.is_none());
         let mut jobs = self.jobs().chain(self.ledger.recalled.values().map(|job| &**job));
         jobs.find(|job| job.has_key(key) && is_submitted(job.id))
     }

@@ -7,7 +7,6 @@
 //! leads what is running, and carries on.
 
 mod admission;
-mod anticipation;
 mod archiving;
 mod calling;
 mod cares;
@@ -19,6 +18,7 @@ mod fit;
 mod jobs;
 mod ledger;
 mod losses;
+mod makings;
 mod models;
 mod move_time;
 mod numbering;
@@ -45,7 +45,6 @@ mod vigil;
 
 use std::{collections::BTreeMap, time::Duration};
 
-pub use anticipation::MOST_RECIPE_BYTES;
 use archiving::Archiving;
 use drafts::Drafts;
 use election::Election;
@@ -166,6 +165,7 @@ impl Coordinator {
         }
         let sites = Sites::survey(now, directory, post, self.copies, self.relocate_after, &mut self.sites_last_well);
         self.keeping_sites = sites.keeping(&self.keeping_sites);
+        self.tend_makings(now, &sites);
         let answered = self.answer_requests(now, &sites, &count);
         self.admit_drafts(now, &sites);
         self.relocate_jobs(&sites);

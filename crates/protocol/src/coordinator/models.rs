@@ -168,11 +168,11 @@ impl Coordinator {
     pub(super) fn delete_model(&mut self, id: ModelId) -> Answer {
         self.ledger.wanted.check_unneeded(Target::Model(id))?;
         if let Some((&job, _)) =
-            self.drafts.jobs.iter().find(|(_, it)| it.anticipation.is_none() && it.record.model == id)
+            self.drafts.jobs.iter().find(|(_, it)| it.unsubmitted.is_none() && it.record.model == id)
         {
             return Err(Reference::Equations(job, id).into());
         }
-        self.drafts.give_up(|draft| draft.anticipation.is_some() && draft.record.model == id);
+        self.drafts.give_up(|draft| draft.unsubmitted.is_some() && draft.record.model == id);
         for series in Vec::from_iter(self.ledger.wanted.series.values().filter(|it| it.spec.model == id).cloned()) {
             // There may be more of them than one write can delete.
             if !(self.drop_extracts(series.id, |_| true) && self.ledger.has_room()) {

@@ -14,8 +14,10 @@ use crate::{
 impl Coordinator {
     pub(super) fn give_orders(&mut self, now: Time, sites: &Sites, post: &mut Post) {
         let datasets = self.datasets();
-        let numbers = self.layouts().keys().map(|model| model.0).chain(datasets.keys().map(|it| it.0)).collect();
+        self.drafts.expire_makings(&datasets);
+        let mut numbers = self.layouts().keys().map(|model| model.0).chain(datasets.keys().map(|it| it.0)).collect();
         self.list_archive(&numbers);
+        numbers.extend(self.drafts.makings_under_way().map(|(id, ..)| id.0));
         let (layouts, archive) = (self.layouts(), &self.archiving.list);
         let orders = Arc::new(Orders {
             term: self.ledger.term,
@@ -27,9 +29,7 @@ impl Coordinator {
             }),
             models: layouts.iter().map(|(&model, (order, _))| (model, *order)).collect(),
             datasets,
-            recipes: (self.drafts.jobs.values())
-                .filter_map(|draft| Some((draft.record.rhs.id, draft.anticipation.as_ref()?.recipe.clone())))
-                .collect(),
+            makings: self.drafts.makings_under_way().map(|(id, order, _)| (id, order.clone())).collect(),
             filing: self.archiving.filing.clone(),
             refiling: self.refiling.orders(),
             doubted: self.ledger.numbering.doubts().iter().map(|doubt| doubt.version).collect(),
@@ -65,6 +65,9 @@ impl Coordinator {
                 let number = recalled_by.get(&dataset).map_or(dataset.0, |job| job.0);
                 let since = since(number, orders.datasets[&dataset].model);
                 post.tell(lead, Notice::Manifest { dataset, since, manifest: manifest.clone() });
+            }
+            for (making, _, recipe) in self.drafts.makings_under_way() {
+                post.tell(lead, Notice::Recipe { making, recipe: recipe.clone() });
             }
             post.tell(lead, Notice::Archive(archive.clone()));
             post.tell(lead, Notice::Orders(if lead == self.me { &own_orders } else { &orders }.clone()));

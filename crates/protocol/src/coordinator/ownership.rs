@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use super::{Coordinator, requests::Answer, sites::Sites};
 use crate::{
-    Change, DatasetId, Derivation, JobId, Membership, ModelId, Owner, Refusal, Reply, Request, Role, SeriesId, Time,
-    Token, User, job_key,
+    Change, DatasetId, Derivation, JobId, Membership, ModelId, Owner, Product, Refusal, Reply, Request, Role, SeriesId,
+    Time, Token, User, job_key,
 };
 
 /// They are one entry in the store, which every worker reads whole.
@@ -18,7 +18,7 @@ impl Coordinator {
         if let Some(user) = user.filter(|user| user.role < Role::Operator) {
             let is_at_hand = match request {
                 Request::Cancel(job) | Request::DeleteJob(job) => self.ledger.has_at_hand(*job)?,
-                Request::BeginUpload { key, .. } => self.has_key_at_hand(key)?,
+                _ if let Some(key) = key_to_reserve(request) => self.has_key_at_hand(key)?,
                 Request::Submit(spec) => self.has_key_at_hand(&spec.key)?,
                 _ => true,
             };
@@ -44,10 +44,10 @@ impl Coordinator {
             {
                 self.drafts.loads.retain(|_, load| load.name != *name || load.owner == *asker);
             }
-            Request::BeginUpload { key, .. }
-                if self.drafts.uploads.get(key).is_some_and(|it| it.owner != *asker)
-                    && self.job_with_key(key).is_none()
-                    && Membership::of_key(key).is_none() =>
+            _ if let Some(key) = key_to_reserve(request)
+                && self.drafts.uploads.get(key).is_some_and(|it| it.owner != *asker)
+                && self.job_with_key(key).is_none()
+                && Membership::of_key(key).is_none() =>
             {
                 self.drafts.uploads.remove(key);
             }
@@ -71,8 +71,11 @@ impl Coordinator {
                 let mut all = self.ledger.wanted.series.values().filter(|it| it.spec.model == *id && !it.is_spent());
                 all.try_for_each(|it| check(user, &it.owner, &format!("{}, which uses this model,", it.title())))
             }
-            Request::BeginUpload { key, .. } | Request::Withdraw(key) => self.check_key(user, key),
-            Request::Anticipate { spec, .. } => self.check_key(user, &spec.key),
+            Request::BeginUpload { key, .. } => self.check_key(user, key),
+            Request::Make(making) => match &making.product {
+                Product::Model(id) => self.check_load(user, *id).and(model(*id)),
+                Product::Rhs { key, .. } | Product::Guess { key, .. } => self.check_key(user, key),
+            },
             // A member must have the key of its place.
             Request::Submit(spec) => self.check_key(user, &spec.key),
             Request::Cancel(id) | Request::DeleteJob(id) => {
@@ -99,6 +102,8 @@ impl Coordinator {
                 Err(Refusal::Forbidden("only an operator may do that".into()))
             }
             Request::Reach(_)
+            | Request::WatchMaking(_)
+            | Request::EndMaking(_)
             | Request::Watch { .. }
             | Request::WatchSeries { .. }
             | Request::Witness(_)
@@ -212,6 +217,14 @@ impl Coordinator {
             tokens.extend(token.map(|token| (name.clone(), token)));
         }
         Ok((self.ledger.agreed.tokens.get(name) == token.as_ref()).then_some(Reply::Done))
+    }
+}
+
+fn key_to_reserve(request: &Request) -> Option<&str> {
+    match request {
+        Request::BeginUpload { key, .. } => Some(key),
+        Request::Make(making) => making.product.key(),
+        _ => None,
     }
 }
 

@@ -97,7 +97,7 @@ impl Coordinator {
             record.guess = Some(upload.pinned());
         }
         let (needs, wait) = (manifests.keys().copied().collect(), Wait::new(now, self.ledger.take_number()));
-        self.drafts.moves.insert(id, JobDraft { record, manifests, needs, wait, anticipation: None });
+        self.drafts.moves.insert(id, JobDraft { record, manifests, needs, wait, unsubmitted: None });
         Ok(None)
     }
 

@@ -95,8 +95,9 @@ impl Coordinator {
                     | Request::Losses { .. }
                     | Request::Safety(_)
                     | Request::BeginUpload { .. }
-                    | Request::Anticipate { .. }
-                    | Request::Withdraw(_)
+                    | Request::Make(_)
+                    | Request::WatchMaking(_)
+                    | Request::EndMaking(_)
                     | Request::Reach(_)
                     | Request::MayStore(_)
             );
@@ -155,12 +156,10 @@ impl Coordinator {
             Request::DeleteModel(model) => self.delete_model(*model),
             Request::HoldName { request, number } => self.hold_name(*request, *number),
             Request::BeginUpload { key, model } => self.begin_upload(now, key, *model, sites),
-            Request::Anticipate { spec, recipe, work } => {
-                self.anticipate(now, spec, recipe, *work, sites);
-                Ok(Some(Reply::Done))
-            }
-            Request::Withdraw(key) => {
-                self.drafts.take_anticipated(key);
+            Request::Make(making) => self.begin_making(now, making, sites),
+            Request::WatchMaking(nonce) => self.watch_making(now, *nonce),
+            Request::EndMaking(nonce) => {
+                self.drafts.makings.remove(nonce);
                 Ok(Some(Reply::Done))
             }
             Request::Submit(spec) => self.submit(now, spec, sites),

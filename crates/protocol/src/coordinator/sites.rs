@@ -6,7 +6,8 @@ use freewheel_model::{BlockId, Layout};
 
 use super::move_time::SHORTEST_WAIT;
 use crate::{
-    Culprit, DatasetId, JobId, Manifest, Refusal, RunId, SiteView, SnapshotNumber, Time, WorkerId,
+    Culprit, DatasetId, JobId, MakingId, MakingOutcome, Manifest, Refusal, RunId, SiteView, SnapshotNumber, Time,
+    WorkerId,
     defect::Defects,
     name_blocks,
     notice::{Covers, Progress, RunOrder, SiteState, Storage, Tallied},
@@ -48,6 +49,7 @@ pub(super) struct Site {
     stuck: Option<String>,
     pub round_trip: Duration,
     progress: Option<Arc<[Progress]>>,
+    made: Option<Arc<BTreeMap<MakingId, MakingOutcome>>>,
     /// How far its best replica of the catalog goes, if it keeps any.
     pub replicated: Option<u64>,
 }
@@ -98,6 +100,7 @@ impl Sites {
                 stuck,
                 round_trip,
                 progress,
+                made: heard.and_then(|heard| heard.site_made.clone()),
                 replicated,
             };
             (name.clone(), site)
@@ -215,6 +218,18 @@ impl Sites {
         let mut sum = Tallied::new(snapshot);
         let merged = tallies.iter().try_for_each(|tallied| sum.merge(&tallied.tally, &tallied.islands));
         Some(merged.map_or(Tallied::new(snapshot), |()| sum))
+    }
+
+    /// How a making has ended, once it has failed at one site or been finished at all.
+    pub fn made(&self, layout: &Layout, making: MakingId) -> Option<MakingOutcome> {
+        let outcomes = Vec::from_iter(
+            layout.distinct_sites().into_iter().map(|site| self.0.get(site)?.made.as_ref()?.get(&making)),
+        );
+        if let Some(&failure) = outcomes.iter().flatten().find(|outcome| outcome.is_err()) {
+            return Some(failure.clone());
+        }
+        let made: Vec<_> = outcomes.into_iter().map(|outcome| outcome?.as_deref().ok()).collect::<Option<_>>()?;
+        Some(Ok(made.concat()))
     }
 
     /// The hashes under which every block is synced on enough machines, by receipts given after `since` was given out.

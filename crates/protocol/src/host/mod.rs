@@ -32,12 +32,10 @@ mod task;
 mod threads;
 mod troupe;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
+use commission::Commissions;
 pub use effort::Effort;
 use freewheel_model::BlockId;
 
@@ -83,7 +81,7 @@ pub(crate) struct Host {
     dock: spares::Dock,
     /// What came of each recipe, and when.
     made: BTreeMap<(DatasetId, BlockId), (Option<BlobName>, Time)>,
-    commissioned: BTreeSet<DatasetId>,
+    commissions: Commissions,
     /// Blobs to be saved at the next poll, each perhaps with a mirror to copy it to.
     unsaved: Vec<(BlobName, Bytes, Option<WorkerId>)>,
     computing: Vec<Computing>,
@@ -137,7 +135,7 @@ impl Host {
             scrub: Scrub::new(config.scrub_interval),
             dock: Default::default(),
             made: BTreeMap::new(),
-            commissioned: BTreeSet::new(),
+            commissions: Commissions::default(),
             unsaved: Vec::new(),
             computing: Vec::new(),
             tasks_begun: 0,
@@ -203,6 +201,7 @@ impl Host {
                 self.note_commissioned(now, name);
                 self.shelf.handle_saved(name);
             }
+            Input::Made(id, outcome) => self.commissions.handle_made(id, outcome),
             Input::SaveFailed { reason } => self.shelf.handle_failure(now, reason),
             Input::Loaded(name, bytes) => self.shelf.handle_loaded(name, bytes),
             Input::Lost(name) => self.unsaved.extend(self.shelf.handle_lost(name).map(|bytes| (name, bytes, None))),
@@ -269,11 +268,13 @@ impl Host {
         }
         self.shelf.doubts.poll(now, out);
         self.excused_at = self.is_making().then_some(now).or(self.excused_at);
-        let has_changed = std::mem::take(&mut self.changed);
+        let mut has_changed = std::mem::take(&mut self.changed);
+        if has_changed || self.commissions.awaits_a_recipe {
+            has_changed |= self.tend_commissions(&post.library, out);
+        }
         if has_changed | beat | (lead != self.reported_to) {
             self.troupes.values_mut().for_each(|troupe| troupe.age(now));
             self.age_lessons(now);
-            self.commission(out);
             self.tend_spares(now, out);
             self.tend_storage(now, out);
             if has_changed {

@@ -20,6 +20,9 @@ impl Host {
         post.tell(lead.worker, Notice::Tallied(self.troupes.values().filter_map(Troupe::tallied).collect()));
         post.tell(lead.worker, Notice::Witnessed(self.shelf.witness()));
         post.tell(lead.worker, Notice::Recalled(self.dock.recalled.clone()));
+        if !self.commissions.states.is_empty() {
+            post.tell(lead.worker, Notice::Commissions(self.commissions.states.clone()));
+        }
         if beat {
             post.tell(lead.worker, Notice::Pulse(self.pulse(now)));
         }

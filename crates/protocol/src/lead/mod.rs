@@ -21,6 +21,7 @@ mod hedging;
 mod lateness;
 mod lending;
 mod losses;
+mod makings;
 mod members;
 mod placement;
 mod placing;
@@ -73,7 +74,7 @@ use voting::Voting;
 use way_out::WayOut;
 
 use crate::{
-    BlobName, Config, DatasetId, ModelId, RunId, Term, Time, TrackId, WorkerId,
+    BlobName, Config, DatasetId, MakingId, MakingOutcome, ModelId, RunId, Term, Time, TrackId, WorkerId,
     notice::{Bulletin, Orders, RunOrder, SiteRoutes, Storage, Work},
     post::Post,
     room::SiteRoom,
@@ -122,6 +123,8 @@ pub(crate) struct Lead {
     bulletin: Option<Arc<Bulletin>>,
     routes: Arc<SiteRoutes>,
     storage: Storage,
+    /// The makings that have ended here.
+    made: BTreeMap<MakingId, MakingOutcome>,
     room: SiteRoom,
     attendance: Attendance,
     returns: Returns,
@@ -182,6 +185,7 @@ impl Lead {
             bulletin: None,
             routes: Arc::new(SiteRoutes { edition: (term, 0), ..SiteRoutes::default() }),
             storage: Storage::default(),
+            made: BTreeMap::new(),
             room: SiteRoom::default(),
             attendance: Attendance::default(),
             returns: Returns::default(),
@@ -244,7 +248,9 @@ impl Lead {
         // The whole job waits for new work to be passed on, and its client for a confirmation to be witnessed. So neither
         // waits for the pause between plans.
         let confirmations = |orders: &Option<Arc<Orders>>| orders.as_ref().map(|it| it.live.lineage.confirmations());
+        let last_making = |orders: &Option<Arc<Orders>>| orders.as_ref()?.makings.keys().next_back().copied();
         if newest.iter().flat_map(|it| it.works()).ne(self.planned.iter().flat_map(|it| it.works()))
+            || self.mustering.is_empty() && last_making(&newest) > last_making(&self.planned)
             || self.mustering.is_empty() && confirmations(&newest) > confirmations(&self.planned)
         {
             self.next_plan = self.next_plan.min(now);
@@ -263,16 +269,17 @@ impl Lead {
         if self.reduce(post) {
             (self.plan_is_stale, self.next_plan) = (true, now);
         }
-        if self.plan_is_stale && now >= self.next_plan {
+        let plans_now = self.plan_is_stale && now >= self.next_plan;
+        if plans_now {
             self.plan_is_stale = false;
             self.plan(now, directory, post);
             let units: usize = self.placements.values().map(|placement| placement.units.len()).sum();
             let haste = if self.is_pressed() { HASTE } else { 1 };
             self.next_plan = now + PAUSE_PER_COPY * (self.census.len() + self.caches.len() + 2 * units) as u32 / haste;
-        } else if beat.is_none() {
-            return;
         }
-        if let Some(coordinator) = directory.coordinator.filter(|_| self.mustering.is_empty()) {
+        let Some(coordinator) = directory.coordinator.filter(|_| self.mustering.is_empty()) else { return };
+        self.report_makings(coordinator.worker, post);
+        if plans_now || beat.is_some() {
             self.report_state(now, coordinator.worker, post);
             self.report_progress(coordinator.worker, post);
         }

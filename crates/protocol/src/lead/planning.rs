@@ -32,6 +32,7 @@ impl Lead {
         self.warm(&orders, &mut plan);
         self.planned = Some(orders.clone());
         self.reduce(post);
+        self.direct_makings(&orders, post, &mut plan);
         self.storage = self.repair(now, &orders, post, &mut plan);
         self.storage.lost = self.lost_blocks(post);
         self.note_leavers(now);
@@ -53,19 +54,11 @@ impl Lead {
             let released = post.holdings_of(worker).filter(|_| may_leave).map(|holdings| holdings.arrivals);
             let (incarnation, live) = (member.incarnation, orders.live.clone());
             let (term, review) = (self.term, review.clone());
-            let mut briefing = Briefing {
-                term,
-                incarnation,
-                live,
-                review,
-                released,
-                recipes: orders.recipes.clone(),
-                sites: orders.sites.clone(),
-                ..own
-            };
+            let mut briefing =
+                Briefing { term, incarnation, live, review, released, sites: orders.sites.clone(), ..own };
             if self.members.is_guest(worker) {
-                // It has no part in the archive, and cannot read a store.
-                (briefing.review, briefing.recipes) = Default::default();
+                // It has no part in the archive.
+                briefing.review = Default::default();
             }
             post.tell(worker, Notice::Briefing(Arc::new(briefing)));
         }

@@ -6,7 +6,6 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
 use freewheel_iteration::{Method, UnitId};
 use freewheel_model::{BlockId, Gallery, Hash};
 pub(crate) use freewheel_strategy::Subject;
@@ -14,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Care, Review};
 use crate::{
-    BlobName, Culprit, Dataset, DatasetId, Incarnation, JobId, Lineage, Manifest, ModelId, Priority, RunId, SetupId,
-    Shipment, SnapshotNumber, Term, Time, TrackId, WorkerId, lead::Ailment,
+    BlobName, Culprit, Dataset, DatasetId, Incarnation, JobId, Lineage, MakingId, Manifest, ModelId, Priority, RunId,
+    SetupId, Shipment, SnapshotNumber, Term, Time, TrackId, WorkerId, lead::Ailment,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -24,9 +23,9 @@ pub(crate) struct Orders {
     pub live: Arc<Live>,
     pub models: BTreeMap<ModelId, ModelOrder>,
     pub datasets: BTreeMap<DatasetId, DatasetOrder>,
-    /// Of the right-hand sides of jobs that are [anticipated](crate::Request::Anticipate).
-    pub recipes: BTreeMap<DatasetId, Bytes>,
-    /// Those of them whose manifests are to be stored as blobs, so that they can be archived.
+    /// Those that are under way. Their recipes are notices of their own.
+    pub makings: BTreeMap<MakingId, Arc<MakingOrder>>,
+    /// The datasets whose manifests are to be stored as blobs, so that they can be archived.
     pub filing: BTreeSet<DatasetId>,
     /// Archived datasets whose manifests some site has lost. Until one is found again, the leads tell its blocks' names.
     pub refiling: BTreeMap<DatasetId, Option<Manifest>>,
@@ -213,6 +212,21 @@ pub(crate) enum Recipe {
     Rhs(Gallery),
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct MakingOrder {
+    pub model: ModelId,
+    pub datasets: Vec<DatasetId>,
+    /// `None` for all.
+    pub blocks: Option<BTreeSet<BlockId>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct BlocksToMake {
+    pub datasets: Vec<DatasetId>,
+    /// Each with its mirror.
+    pub blocks: Vec<(BlockId, Option<WorkerId>)>,
+}
+
 /// The licence to delete what this coordinator has itself numbered, and has since given up or recorded as deleted.
 ///
 /// A number is live from the moment that it is given out, and once dead it is never used again. So a list that is old,
@@ -221,7 +235,7 @@ pub(crate) enum Recipe {
 pub(crate) struct Live {
     /// The list says nothing about this number or higher ones.
     pub horizon: u64,
-    /// Models and datasets, except those of archived jobs.
+    /// Models, makings and datasets, except those of archived jobs.
     pub numbers: BTreeSet<u64>,
     /// Those all have lower numbers than this, and so has all that earlier coordinators gave out. Under it, only a
     /// [`Review`] says what is dead.
@@ -284,8 +298,7 @@ pub(crate) struct Briefing {
     /// The [footprint](crate::footprint) of all its units, while any job runs or it is to keep blocks warm. Otherwise 0.
     pub load_bytes: u64,
     pub makes: Vec<Make>,
-    /// See [`Orders::recipes`].
-    pub recipes: BTreeMap<DatasetId, Bytes>,
+    pub makings: BTreeMap<MakingId, BlocksToMake>,
     pub copies: Vec<(BlobName, WorkerId)>,
     /// Manifests to store as blobs.
     pub filings: Vec<(DatasetId, Manifest)>,
@@ -362,7 +375,7 @@ pub(crate) struct Duty {
     /// A block's blobs in the run's datasets. The right-hand side has no hash yet if its host is to make it.
     pub rows: Option<Hash>,
     pub rhs: Option<Hash>,
-    /// Whether that has been submitted, and is not only anticipated.
+    /// Whether its job has been submitted with that hash.
     pub is_rhs_pinned: bool,
     /// That of the snapshot's sequel.
     pub next_rhs: Option<Hash>,

@@ -20,6 +20,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 pub(crate) use archive::*;
 pub(crate) use ballots::*;
+use bytes::Bytes;
 pub(crate) use downward::*;
 use freewheel_model::Layout;
 pub(crate) use routes::*;
@@ -27,7 +28,13 @@ use serde::{Deserialize, Serialize};
 pub(crate) use spares::*;
 pub(crate) use upward::*;
 
-use crate::{BlobName, DatasetId, Delta, Deltas, Manifest, ModelId, Term, worker::Directory};
+use crate::{
+    BlobName, CommissionId, DatasetId, Delta, Deltas, MakingId, MakingOutcome, Manifest, ModelId, Term,
+    worker::Directory,
+};
+
+/// A longer recipe gives way to the orders on a link.
+const LONG_RECIPE_BYTES: usize = 16 << 10;
 
 macro_rules! notices {
     ($($variant:ident $field:ident: $content:ty,)*) => {
@@ -38,6 +45,7 @@ macro_rules! notices {
             Layout { model: ModelId, since: u64, layout: Arc<Layout> },
             /// It is needed `since` that number was given out: its own, or that of a job which starts from the archive.
             Manifest { dataset: DatasetId, since: u64, manifest: Manifest },
+            Recipe { making: MakingId, recipe: Bytes },
             Delta(Arc<Delta>),
         }
 
@@ -46,6 +54,7 @@ macro_rules! notices {
             $($variant,)*
             Layout(ModelId, u64),
             Manifest(DatasetId, u64),
+            Recipe { making: MakingId, is_long: bool },
             /// Versions take these places in turn, so that no more can pile up for a peer that is away.
             Delta(u64),
         }
@@ -62,16 +71,18 @@ macro_rules! notices {
                     $(Self::$variant(_) => Topic::$variant,)*
                     Self::Layout { model, since, .. } => Topic::Layout(*model, *since),
                     Self::Manifest { dataset, since, .. } => Topic::Manifest(*dataset, *since),
+                    Self::Recipe { making, recipe } => Topic::Recipe { making: *making, is_long: recipe.len() > LONG_RECIPE_BYTES },
                     Self::Delta(delta) => Topic::Delta(delta.to.version % Deltas::MOST),
                 }
             }
 
-            /// Layouts and manifests never change, so it does not matter who told them.
+            /// Layouts, manifests and recipes never change, so it does not matter who told them.
             pub fn file(self, heard: &mut Heard, library: &mut Library) {
                 match self {
                     $(Self::$variant(content) => heard.$field = Some(content),)*
                     Self::Layout { model, since, layout } => library.shelve_layout(model, since, layout),
                     Self::Manifest { dataset, since, manifest } => library.shelve_manifest(dataset, since, manifest),
+                    Self::Recipe { making, recipe } => drop(library.recipes.insert(making, recipe)),
                     Self::Delta(delta) => library.deltas.insert(delta),
                 }
             }
@@ -91,6 +102,7 @@ notices! {
     Holdings holdings: Holdings,
     Pulse pulse: Pulse,
     Tallied tallied: Arc<[Tallied]>,
+    Commissions commissions: Arc<BTreeMap<CommissionId, CommissionState>>,
     Witnessed witnessed: Witnessed,
     Replicate replicate: Term,
     Replicated replicated: Replicated,
@@ -104,19 +116,28 @@ notices! {
     Trade trade: Arc<Trade>,
     Covers covers: Arc<Covers>,
     SiteState site_state: Arc<SiteState>,
+    SiteMade site_made: Arc<BTreeMap<MakingId, MakingOutcome>>,
     SitePulse site_pulse: Arc<[Progress]>,
     // A guest says this in place of a profile, so that nothing which looks for members can take it for one.
     Guest guest: Arc<Profile>,
     GuestList guest_list: Arc<GuestList>,
 }
 
-/// The layouts, manifests and deltas that this worker has been told.
+impl Topic {
+    /// Whether a notice on it can have only one content.
+    pub fn is_immutable(self) -> bool {
+        matches!(self, Self::Layout(..) | Self::Manifest(..) | Self::Recipe { .. })
+    }
+}
+
+/// The layouts, manifests, recipes and deltas that this worker has been told.
 #[derive(Debug, Default)]
 pub(crate) struct Library {
     pub layouts: BTreeMap<ModelId, Arc<Layout>>,
     pub manifests: BTreeMap<DatasetId, Manifest>,
     /// By the number of each of those.
     needed_since: BTreeMap<u64, u64>,
+    pub recipes: BTreeMap<MakingId, Bytes>,
     pub deltas: Deltas,
 }
 
@@ -149,6 +170,7 @@ impl Library {
 
     pub fn discard_dead(&mut self, live: &Live) {
         self.needed_since.retain(|&number, since| !live.is_done_with(number, *since));
+        self.recipes.retain(|making, _| !live.omits(making.0));
         self.layouts.retain(|model, _| self.needed_since.contains_key(&model.0));
         self.manifests.retain(|dataset, _| self.needed_since.contains_key(&dataset.0));
     }

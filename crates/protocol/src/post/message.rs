@@ -92,6 +92,7 @@ impl Slot {
             Self::Notice(
                 Topic::Layout(..)
                 | Topic::Manifest(..)
+                | Topic::Recipe { is_long: true, .. }
                 | Topic::Archive
                 | Topic::Delta(_)
                 | Topic::Covers

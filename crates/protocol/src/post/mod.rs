@@ -109,8 +109,7 @@ impl Post {
     /// Makes a notice stand. Costs nothing if it does already.
     pub fn tell(&mut self, to: WorkerId, notice: Notice) {
         let (peer, topic) = (self.peers.entry(to).or_insert_with(|| self.dropped.new_peer()), notice.topic());
-        let immutable = matches!(topic, Topic::Layout(..) | Topic::Manifest(..));
-        if peer.told.get(&topic).is_some_and(|told| immutable || *told == notice) {
+        if peer.told.get(&topic).is_some_and(|told| topic.is_immutable() || *told == notice) {
             return;
         }
         tracing::trace!("tells {to} {notice:?}");
@@ -118,14 +117,14 @@ impl Post {
         if to == self.me {
             return self.file(to, notice);
         }
-        let is_long = matches!(topic, Topic::Layout(..) | Topic::Routes);
+        let is_long = matches!(topic, Topic::Layout(..) | Topic::Routes | Topic::Recipe { is_long: true, .. });
         let message = if is_long { self.circular(notice) } else { Message::Notice(notice) };
         self.send(to, message);
     }
 
     fn circular(&mut self, notice: Notice) -> Message {
         let topic = notice.topic();
-        let is_the_same = |(known, _): &(Notice, _)| matches!(topic, Topic::Layout(..)) || *known == notice;
+        let is_the_same = |(known, _): &(Notice, _)| topic.is_immutable() || *known == notice;
         if !self.circulars.get(&topic).is_some_and(is_the_same) {
             self.circulars.insert(topic, (notice.clone(), link::encode_exactly(Message::Notice(notice))));
         }
@@ -156,6 +155,7 @@ impl Post {
             peer.told.retain(|topic, _| match topic {
                 Topic::Layout(model, since) => !live.is_done_with(model.0, *since),
                 Topic::Manifest(dataset, since) => !live.is_done_with(dataset.0, *since),
+                Topic::Recipe { making, .. } => !live.omits(making.0),
                 _ => true,
             });
         }
@@ -232,6 +232,8 @@ impl Post {
                 | Topic::Profile
                 | Topic::Guest
                 | Topic::Holdings
+                | Topic::Commissions
+                | Topic::Recipe { .. }
                 | Topic::Archive
                 | Topic::Layout(..)
                 | Topic::Manifest(..)

@@ -1,5 +1,6 @@
 //! A user of the cluster. Like the real client, it asks any worker, and asks again until it has an answer.
 
+mod making;
 mod problem;
 
 use std::{
@@ -13,7 +14,7 @@ use bytes::Bytes;
 use freewheel_model::{Forcing, Hash, Slab};
 use freewheel_protocol::{
     BlobName, ClusterView, Dataset, DatasetId, Derivation, Guess, JobId, JobOptions, JobRecord, JobSpec, JobState,
-    Manifest, Membership, ModelId, Refusal, Reply, Request, Rhs, Upload,
+    Manifest, Membership, ModelId, Product, Refusal, Reply, Request, Rhs, Upload,
 };
 use futures::future::{Either, select};
 pub use problem::Problem;
@@ -135,7 +136,13 @@ impl Client {
                 other => return Err(unexpected("a load", other)),
             };
             let mut uploaded = None;
-            if gallery.is_none() {
+            // Half of them stand for models from Zarr.
+            if gallery.is_none() && Hash::of(&problem.row_blobs()[0]).0[0] < 128 {
+                let blobs = vec![problem.row_blobs(), problem.vector_blobs(&problem.rhs, true)];
+                let made = self.make(self.making(Product::Model(model), blobs)).await?;
+                uploaded = made.map(|made| (made[0].manifest.clone(), made[1].manifest.clone()));
+            }
+            if gallery.is_none() && uploaded.is_none() {
                 let rows = self.upload(problem, rows, problem.row_blobs()).await?;
                 uploaded = Some((rows, self.upload(problem, rhs, problem.vector_blobs(&problem.rhs, true)).await?));
             }
@@ -268,8 +275,9 @@ impl Client {
                 manifest: self.upload(problem, dataset, problem.vector_blobs(vector, is_rhs)).await?,
             }))
         };
-        self.anticipate(model, order);
+        let made = if let Source::File(rhs) = &order.rhs { self.make_rhs(model, order, rhs).await? } else { None };
         match &order.rhs {
+            _ if let Some(made) = made => spec.rhs = Rhs::Uploaded(made),
             Source::File(vector) => match upload(vector, true).await? {
                 Ok(upload) => spec.rhs = Rhs::Uploaded(upload),
                 Err(refusal) => return Ok(Err(refusal)),
@@ -292,32 +300,6 @@ impl Client {
             _ => {}
         }
         Ok(Ok(spec))
-    }
-
-    /// Most right-hand sides that are sent stand for nights, whose recipes go ahead of them. Some of those make another vector.
-    fn anticipate(&self, model: ModelId, order: &Order) {
-        let Source::File(rhs) = &order.rhs else { return };
-        let [how, whom, ..] = Hash::of(Slab::from(rhs.clone()).bytes()).0.map(usize::from);
-        let made = match how % 8 {
-            0 | 1 => return,
-            2 => rhs.iter().map(|b| 2.0 * b).collect(),
-            _ => rhs.clone(),
-        };
-        let nodes = Vec::from_iter(self.simulation.world().nodes());
-        self.anticipate_at(nodes[whom % nodes.len()], model, order, &made);
-    }
-
-    pub(crate) fn anticipate_at(&self, node: Node, model: ModelId, order: &Order, rhs: &[f64]) {
-        let guess = match order.guess {
-            Source::Default => Guess::Zero,
-            Source::ResultOf(job) => Guess::Result { job, manifest: None },
-            _ => return,
-        };
-        let (blobs, spec) = (order.problem.vector_blobs(rhs, true), JobSpec { guess, ..order.plain_spec(model) });
-        let (recipe, mut world) = (Bytes::from(Hash::of(&blobs.concat()).to_string()), self.simulation.world());
-        world.recipes.insert(recipe.clone(), blobs);
-        let work = Hash::of(&recipe);
-        drop(world.call(node, Request::Anticipate { spec: spec.into(), recipe, work }, PATIENCE));
     }
 
     /// Sends, once, each block that the cluster lacks. Whether all arrived shows in the answer to the next request.

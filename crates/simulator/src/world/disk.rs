@@ -78,6 +78,10 @@ impl Disk {
             .map_or(Duration::ZERO, |since| now - since)
     }
 
+    pub(super) fn is_writing(&self, name: &BlobName) -> bool {
+        self.unsynced.contains_key(name)
+    }
+
     /// Begins a read, and says whether it will ever end.
     pub(super) fn begin_reading(&mut self, now: Duration) -> bool {
         self.hung_read = self.hung_read.or(self.reads_hang.then_some(now));

@@ -1,6 +1,7 @@
 //! Everything around the workers, as a queue of events in simulated time.
 
 mod agenda;
+mod commissions;
 mod disk;
 mod fleet;
 mod network;
@@ -14,7 +15,9 @@ use agenda::Agenda;
 use bytes::Bytes;
 pub(crate) use disk::{Disk, Image};
 pub use fleet::Fleet;
-use freewheel_protocol::{BlobName, FolderRecord, Input, Lineage, ReplicaWrite, Transaction, TransactionId, WorkerId};
+use freewheel_protocol::{
+    BlobName, Commission, FolderRecord, Input, Lineage, ReplicaWrite, Transaction, TransactionId, WorkerId,
+};
 use futures::channel::oneshot;
 use network::Network;
 pub(crate) use process::Death;
@@ -63,8 +66,8 @@ pub(crate) struct World {
     pub tasks: [u64; 2],
     /// How often a unit has made its part of the coarser matrix.
     pub set_ups: u64,
-    /// What each recipe that has been sent makes, block by block.
-    pub recipes: BTreeMap<Bytes, Vec<Bytes>>,
+    /// What each recipe that has been sent makes, by dataset and then by block.
+    pub recipes: BTreeMap<Bytes, Vec<Vec<Bytes>>>,
     pub sightings: Vec<Sighting>,
     pub story_can_go_on: bool,
     agenda: Agenda<Event>,
@@ -141,6 +144,8 @@ enum Happening {
     Wake,
     Input(Input),
     Offered { name: BlobName, bytes: Bytes, mirror: Option<Node>, site: usize },
+    Assembled(Commission),
+    Saving(Commission),
     Synced(BlobName),
     Read(BlobName),
     Check(BlobName),
@@ -265,7 +270,7 @@ impl World {
         self.agenda.add(self.now + after, Event::At(node, life, happening));
     }
 
-    fn next_serial(&mut self) -> u64 {
+    pub fn next_serial(&mut self) -> u64 {
         self.serial += 1;
         self.serial
     }

@@ -39,6 +39,7 @@ pub(super) struct Process {
     longest_rest: Duration,
     /// As they were last given, and when that was.
     vitals: (Vitals, Duration),
+    commissions: Vec<freewheel_protocol::CommissionId>,
     chores: std::sync::Arc<[freewheel_protocol::Chore]>,
 }
 
@@ -128,6 +129,7 @@ impl World {
             threads,
             longest_rest,
             vitals: (Vitals::default(), now),
+            commissions: Vec::new(),
             chores: Default::default(),
         });
         let delay = self.dice.seconds(0.001, 0.05);
@@ -263,6 +265,12 @@ impl World {
             // As a real worker declines what is meant for another site.
             Happening::Offered { site, .. } if site != here => return,
             Happening::Offered { name, bytes, mirror, .. } => return self.save(node, name, bytes, mirror),
+            Happening::Assembled(it) | Happening::Saving(it) if !process.commissions.contains(&it.id) => return,
+            Happening::Assembled(commission) => return self.save_commission(node, commission),
+            Happening::Saving(commission) => match self.finish_commission(node, commission) {
+                Some(made) => made,
+                None => return,
+            },
             Happening::Synced(name) => self.finish_saving(node, name),
             Happening::Read(name) => self.finish_reading(node, name),
             Happening::Check(name) => match self.finish_reading(node, name) {
@@ -364,12 +372,12 @@ impl World {
             Output::Ship(shipments) if shipments.is_empty() || !slot.disk.begin_reading(now) => {}
             Output::Ship(shipments) => shipments.into_iter().for_each(|shipment| self.ship(node, shipment)),
             Output::Copy { name, to } => self.copy(node, name, Node::of(to)),
-            Output::Commission(freewheel_protocol::Commission { recipe, dataset, blocks }) => {
-                for (block, mirror) in blocks {
-                    let bytes = self.recipes[&recipe][block.index()].clone();
-                    let name = freewheel_protocol::BlobName { dataset, block, hash: freewheel_model::Hash::of(&bytes) };
-                    self.upload(node, name, bytes, mirror.map(Node::of));
-                }
+            Output::Commissions(wanted) => {
+                let begun = std::mem::replace(&mut process.commissions, wanted.iter().map(|it| it.id).collect());
+                wanted
+                    .iter()
+                    .filter(|it| !begun.contains(&it.id))
+                    .for_each(|it| self.begin_commission(node, it.clone()));
             }
             Output::Chores(chores) => {
                 process.chores = chores;

@@ -1,6 +1,9 @@
 //! What it takes to move blocks straight between a client and the workers that hold them.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use freewheel_certificate::{Side, Tally, Territory};
@@ -12,7 +15,7 @@ use freewheel_model::{
     groundwater::{IslandMark, LoosePiece, Verdict},
     kind::groundwater::FaceRule,
 };
-use freewheel_protocol::{BlobName, DatasetId, Derivation, Location, Upload, WorkerId};
+use freewheel_protocol::{BlobName, DatasetId, Derivation, Location, Product, Upload, WorkerId};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -157,26 +160,25 @@ pub struct Uploading {
     pub x0: u64,
 }
 
-/// Blocks for one worker to make, each with the worker that should get the second copy.
+/// Datasets for the cluster to make.
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Making {
+    pub product: Product,
     pub recipe: Recipe,
-    pub datasets: Vec<u64>,
-    pub blocks: Vec<(BlockId, Option<WorkerId>)>,
+    /// `None` for all.
+    pub blocks: Option<BTreeSet<BlockId>>,
     /// The same in all the tries of one submission. Crashes are counted against that, and no later one is refused for them.
     #[serde(default)]
     pub asker: u64,
-    /// The head start that may answer it. Unlike the asker, this differs in each try, since the store may have changed.
-    #[serde(default)]
-    pub head_start: Option<String>,
 }
 
-/// A worker's answer to a [`Making`].
+/// The answer to a [`Making`], or one worker's part of that.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Made {
+    pub datasets: Vec<u64>,
     /// By block, and then by dataset.
-    pub hashes: Vec<Vec<Hash>>,
+    pub hashes: BTreeMap<BlockId, Vec<Hash>>,
     pub loose_pieces: LoosePieces,
     /// Of each block that was edited, if its system has pins.
     #[serde(default)]
@@ -187,6 +189,20 @@ pub struct Made {
     pub timetable: Option<freewheel_layered::results::Timetable>,
     /// Of the stores from which the blocks were made.
     pub readings: Vec<Reading>,
+}
+
+impl Made {
+    /// A block that both have is then the `later` one's.
+    pub fn include(&mut self, later: Self) {
+        let Self { datasets, hashes, loose_pieces, reaches, marks_of_matrices, timetable, readings } = later;
+        hashes.keys().for_each(|block| _ = self.marks_of_matrices.remove(block));
+        self.marks_of_matrices.extend(marks_of_matrices);
+        self.hashes.extend(hashes);
+        self.loose_pieces.extend(loose_pieces);
+        self.reaches.extend(reaches);
+        self.readings.extend(readings);
+        (self.datasets, self.timetable) = (datasets, timetable.or(self.timetable.take()));
+    }
 }
 
 /// For each block that was assembled from a layered model: its groups of cells that touch no boundary.

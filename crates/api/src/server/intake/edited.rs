@@ -116,7 +116,9 @@ impl Intake {
         };
         let Some(recipe) = rhs else { return self.client.persist(|| admit(None)).await };
         let key = submission.request.key.as_deref().unwrap_or_default();
-        let order = RhsOrder { model: &model, key, layout, recipe, past: None };
+        let id = self.client.persist(|| self.gateway.model_to_submit_on(&model)).await?.id;
+        let maker = &self.asker(submission, id, true).await;
+        let order = RhsOrder { maker, model: id.0, key, layout, recipe, past: None };
         let submit = || self.client.submit_made(order, future::ok(Sources::default()), |made| admit(Some(made)));
         self.client.until_uploaded(submit).await
     }

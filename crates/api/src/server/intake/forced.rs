@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use freewheel_layered::{Departure, Stresses};
 use freewheel_model::{Edit, Forcing, Hash, InactiveWells, Layout};
 use freewheel_problem::{Problem, Submission};
-use freewheel_protocol::Difference;
+use freewheel_protocol::{Difference, ModelId};
 use futures::{FutureExt, TryFutureExt, future};
 
 use super::{Intake, admit::Notes};
@@ -44,7 +44,7 @@ impl Intake {
                 "{what} cannot go with `step`, a night of the gallery or edits to the matrix"
             )));
         }
-        let layout = &grown(client.layout(model.id).await?, submission.grown.as_deref());
+        let layout = &grown(self.gateway.layout(ModelId(model.id)).await?, submission.grown.as_deref());
         let forcing = request.forcing()?.filter(|_| !submission.is_stored_step_of(layout));
         if request.time_step.is_some() && !request.edits.is_empty() {
             return Err(Error::invalid(
@@ -85,7 +85,9 @@ impl Intake {
             let Changed { multipliers, changes, .. } = changed.clone();
             let departure = Departure { forcing: forcing.clone(), replaced: replaced.clone(), multipliers, changes };
             let forced = Forced { grown: submission.grown.clone(), model, departure, marks: Vec::new() };
-            let (model, recipe) = (&model.to_string(), &Recipe::Forced(forced, request.edits.clone()));
+            let (name, recipe) = (&model.to_string(), &Recipe::Forced(forced, request.edits.clone()));
+            let maker =
+                &self.asker(submission, ModelId(model), replaced.is_empty() && !request.changes_variables()).await;
             let if_foreseen = move |it: Approval| match it.replaced == replaced {
                 true => future::ok(it.sources).left_future(),
                 false => future::pending().right_future(),
@@ -97,11 +99,11 @@ impl Intake {
                 let approval = approval.clone();
                 async move {
                     let notes = Notes { made: Some(Arc::new(made)), ..approval.await?.notes };
-                    self.admit(submission, model, notes).await
+                    self.admit(submission, name, notes).await
                 }
                 .boxed()
             };
-            let order = RhsOrder { model, key, layout, recipe, past };
+            let order = RhsOrder { maker, model, key, layout, recipe, past };
             client.until_uploaded(|| client.submit_made(order, sources.clone(), admit)).await
         };
         // Most nights replace no boundary, and are made while their stores are still being compared.

@@ -11,22 +11,21 @@ mod scaled;
 
 use std::{pin::pin, sync::Arc};
 
-use freewheel_layered::Departure;
 use freewheel_model::Origin;
 use freewheel_problem::Submission;
-use freewheel_protocol::{JobId, JobKind, JobState, Making, ModelRecord, job_key};
+use freewheel_protocol::{JobId, JobKind, JobState, Making, ModelId, ModelRecord, job_key};
 use futures::future::BoxFuture;
 
 use super::{
     Gateway,
-    anticipation::anticipate,
     guard::still_contained,
+    makings::Asker,
     rescues::{Target, unless_moving},
 };
 use crate::{
     Client, Error, Result,
     client::fresh_key,
-    json::{Forced, Job, JobRequest, Model, Recipe},
+    json::{Job, JobRequest, Model},
 };
 
 /// The work on one submission.
@@ -146,20 +145,21 @@ impl Intake {
         }
     }
 
-    /// With a [head start](super::anticipation).
     async fn submit_night_on(&self, record: Arc<ModelRecord>, submission: &Submission) -> Result<Job> {
-        let (Self { gateway, client, .. }, request, model) = (self, &submission.request, Model::from(&*record));
-        model.check_time(&*gateway.layout(record.id).await?, request.time_step)?;
-        let spec = self.spec(submission, &record, &admit::Notes::default()).await.ok();
-        let head_start = fresh_key();
-        let _anticipation = spec.zip(request.forcing()?).filter(|_| gateway.is_served()).map(|(spec, forcing)| {
-            let departure = Departure { forcing: Some(forcing), ..Departure::default() };
-            let forced = Forced { grown: None, model: model.id, departure, marks: Vec::new() };
-            anticipate(gateway, client, spec, &Recipe::Forced(forced, request.edits.clone()), &head_start)
-        });
-        Self { client: client.clone().with_head_start(head_start), ..self.clone() }
-            .submit_edited(&model, submission)
-            .await
+        let model = Model::from(&*record);
+        model.check_time(&*self.gateway.layout(record.id).await?, submission.request.time_step)?;
+        self.submit_edited(&model, submission).await
+    }
+
+    /// For the making of a job's right-hand side. The job begins on that at once, if it `has_its_models_matrix`.
+    async fn asker(&self, submission: &Submission, model: ModelId, has_its_models_matrix: bool) -> Asker {
+        let JobRequest { member, step, time_step, .. } = &submission.request;
+        let may_begin = has_its_models_matrix && member.is_none() && step.is_none() && time_step.is_none();
+        let spec =
+            async { self.spec(submission, &*self.gateway.numbered_model(model).await?, &Default::default()).await };
+        // An embedded worker has no slow link to wait for. Whatever is wrong with the job is told when it is admitted.
+        let spec = if may_begin && self.gateway.is_served() { spec.await.ok() } else { None };
+        Asker::new(self.gateway.clone(), self.client.clone(), spec)
     }
 }
 

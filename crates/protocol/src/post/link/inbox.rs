@@ -55,7 +55,7 @@ impl Inbox {
     fn open(&mut self, transfer: u64, bytes: &[u8]) -> Result<Option<Message>, Unusable> {
         let message = self.bases.decode(transfer, bytes).ok_or(Unusable)?;
         if let Message::Notice(notice) = &message
-            && !matches!(notice.topic(), Topic::Layout(..) | Topic::Manifest(..))
+            && !notice.topic().is_immutable()
         {
             let standing = self.standing.entry(notice.topic()).or_default();
             if transfer <= *standing {

@@ -2,7 +2,7 @@
 
 use std::{rc::Rc, time::Duration};
 
-use freewheel_protocol::{Catalog, JobRecord, JobState, Reply, Request, keys};
+use freewheel_protocol::{Catalog, JobRecord, JobState, MakingRequest, Reply, Request, keys};
 
 use super::{order, problem, see_certified};
 use crate::{Breach, Client, Dice, Fleet, Node, Order, Simulation, Source};
@@ -70,13 +70,14 @@ fn a_far_client_hears_of_an_end_five_crossings_after_the_last_call() {
 }
 
 #[test]
-fn a_night_is_made_at_every_site_two_crossings_after_it_is_anticipated_and_keeps_that_run() {
+fn a_night_is_made_at_every_site_two_crossings_after_it_is_asked_for_and_keeps_that_run() {
     play(async |simulation, client, far| {
         let basin = problem(simulation, "basin:side=24,seed=1", 6);
         let (model, rhs) = (client.load(&basin).await?, Vec::from_iter(basin.rhs.iter().map(|b| 0.5 * b)));
         let night = Rc::new(Order { rhs: Source::File(rhs.clone()), ..order("night", &basin) });
         let (known, asked_at) = (catalog(simulation).models[&model].rhs.id, simulation.now());
-        client.anticipate_at(far, model, &night, &rhs);
+        let making = client.night(model, &night, &rhs);
+        let (nonce, begun) = (making.nonce, simulation.world().call(far, Request::Make(making.into()), 10 * CROSSING));
         until(simulation, || {
             let world = simulation.world();
             world.nodes().all(|node| world[node].disk.synced.keys().any(|name| name.dataset > known))
@@ -84,30 +85,42 @@ fn a_night_is_made_at_every_site_two_crossings_after_it_is_anticipated_and_keeps
         .await;
         assert_eq!(crossings_since(simulation, asked_at), 2.0);
 
-        let anticipated = simulation.world().jobs_with_runs()[0].id;
-        simulation.sleep(3 * CROSSING).await;
+        let drafted = simulation.world().jobs_with_runs()[0].id;
+        assert!(matches!(begun.await, Ok(Ok(Reply::Making(_)))));
+        let made = simulation.world().call(far, Request::WatchMaking(nonce), 10 * CROSSING);
+        assert!(matches!(made.await, Ok(Ok(Reply::Made(Some(Ok(_)))))));
+        assert_eq!(crossings_since(simulation, asked_at), 4.0);
+        simulation.sleep(CROSSING).await;
         assert!(client.cluster().await?.activities[0].sweeps > 0.0 && catalog(simulation).jobs.is_empty());
-        assert_eq!(see_certified(client, client.submit(model, &night).await?).await?.id, anticipated);
+        assert_eq!(see_certified(client, client.submit(model, &night).await?).await?.id, drafted);
         Ok(())
     });
 }
 
 /// The auditor holds the result against the vector that was submitted.
 #[test]
-fn a_night_that_was_anticipated_wrongly_is_solved_as_submitted_and_one_that_never_comes_leaves_nothing() {
+fn a_night_that_was_made_wrongly_is_solved_as_submitted_and_one_that_never_comes_leaves_nothing() {
     play(async |simulation, client, far| {
         let basin = problem(simulation, "basin:side=24,seed=1", 6);
         let (model, rhs) = (client.load(&basin).await?, Vec::from_iter(basin.rhs.iter().map(|b| 0.5 * b)));
         let night = |key| Rc::new(Order { rhs: Source::File(rhs.clone()), ..order(key, &basin) });
-        client.anticipate_at(far, model, &night("wrong"), &basin.rhs);
+        let begin = |making: MakingRequest| drop(simulation.world().call(far, Request::Make(making.into()), CROSSING));
+        begin(client.night(model, &night("wrong"), &basin.rhs));
         simulation.sleep(8 * CROSSING).await;
         see_certified(client, client.submit(model, &night("wrong")).await?).await?;
 
-        client.anticipate_at(far, model, &night("never"), &rhs);
+        begin(client.night(model, &night("never"), &rhs));
         simulation.sleep(8 * CROSSING).await;
         assert_eq!(simulation.world().jobs_with_runs().len(), 1);
         simulation.sleep(Duration::from_secs(20)).await;
         assert!(simulation.world().jobs_with_runs().is_empty() && catalog(simulation).jobs.len() == 1);
+
+        let refused = client.night(model, &night("refused"), &rhs);
+        begin(refused.clone());
+        simulation.sleep(8 * CROSSING).await;
+        assert_eq!(simulation.world().jobs_with_runs().len(), 1);
+        assert_eq!(client.ask(Request::EndMaking(refused.nonce)).await?, Ok(Reply::Done));
+        assert!(simulation.world().jobs_with_runs().is_empty());
         Ok(())
     });
 }
