@@ -6,7 +6,6 @@ import numpy as np
 import pytest
 import xarray as xr
 
-from open_bugs import Breach, promised
 from test_containment import WORKERS, WatchedCluster
 from test_crowds import plain
 from test_room import PROGRAM_MB
@@ -53,12 +52,23 @@ def test_a_change_of_k_is_charged_only_where_it_is(tmp_path):
         assert usual <= corner < 1.05 * usual and everywhere > 1.4 * usual
 
 
-@pytest.mark.xfail(strict=True, raises=Breach, reason="J6: boundaries in every cell are not counted")
 def test_a_boundary_in_every_cell_is_counted(tmp_path):
     with WatchedCluster(tmp_path) as cluster:
         for name, model in {"dense": plain(1400), "sparse": with_few_boundaries(plain(1400))}.items():
             cluster.run("load", write(model, tmp_path / f"{name}.zarr"), "--blocks", 36).json()
         limit_to(cluster, 40)
         dense, sparse = (said_to_need(cluster, model=name, key=name) for name in ("dense", "sparse"))
-        with promised():
-            assert dense > 1.1 * sparse
+        assert dense > 1.1 * sparse
+
+
+def test_a_column_is_counted_whole_where_a_layer_is_absent(tmp_path):
+    layers = xr.DataArray([1, 2], {"layer": [1, 2]})
+    model = plain(700).drop_vars("layer").assign(bottom=50.0 - 25 * layers)
+    model = model.assign(drain_elevation=xr.where(layers == 2, 40.0, np.nan), drain_conductance=1.0)
+    with WatchedCluster(tmp_path) as cluster:
+        for name, first in {"covered": 1, "bare": 2}.items():
+            store = write(model.assign(active=layers >= first), tmp_path / f"{name}.zarr")
+            cluster.run("load", store, "--blocks", 9).json()
+        limit_to(cluster, 20)
+        covered, bare = (said_to_need(cluster, model=name, key=name) for name in ("covered", "bare"))
+        assert 0.58 * covered < bare < covered

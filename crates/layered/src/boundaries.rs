@@ -2,22 +2,25 @@
 //!
 //! The arrays are mostly NaN, and a national model has some thirty. So they are read one at a time, and only what they give is kept.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use freewheel_model::{
     Result, Tile,
     groundwater::{Exchange, Packed, Stress},
+    sample,
 };
 
 use crate::{
     Aquifer, invalid,
-    store::{Store, wide},
+    store::{Field, Store, wide},
     window::Cell,
 };
 
 /// Their names are stored with a model, which must stay small.
 const MOST_SYSTEMS: u64 = 1000;
 const LONGEST_NAME: usize = 100;
+/// The memory of a model with fewer places is no matter.
+const FEWEST_SAMPLED: u64 = 100_000;
 const END: u32 = u32::MAX;
 
 pub(crate) struct Kind {
@@ -75,6 +78,21 @@ impl Kind {
         }
     }
 
+    /// One of its variables in one system.
+    fn read(
+        &self,
+        store: &Store,
+        name: &str,
+        window: &Tile,
+        layers: Range<u32>,
+        step: u32,
+        system: u16,
+    ) -> Result<Field<5>> {
+        let [y, x, layer, time] = [&window.rows, &window.columns, &layers, &(step..step + 1)].map(wide);
+        let system = (self.dimension, u64::from(system)..u64::from(system) + 1);
+        store.require(name)?.read([("y", y), ("x", x), ("layer", layer), ("time", time), system])
+    }
+
     fn names(&self, store: &Store) -> Result<Vec<String>> {
         let Some(count) = self.count(store)? else { return Ok(Vec::new()) };
         let (names, dimension) = (store.names(self.dimension, self.dimension, count.into())?, self.dimension);
@@ -94,6 +112,37 @@ impl Aquifer {
         let all = KINDS.iter().map(|kind| Ok((kind.exchange, kind.names(&self.store)?)));
         all.filter(|names| !matches!(names, Ok((_, names)) if names.is_empty())).collect()
     }
+
+    /// The mean in a sample of the active columns, with evapotranspiration, for an estimate of memory. A flaw is left for the load to find.
+    pub(crate) fn boundaries_in_a_column(&self) -> Option<f32> {
+        // Each window costs a chunk of each variable, before the load can begin.
+        let windows = sample(self.grid()).step_by(2).filter(|_| self.grid().whole().area() >= FEWEST_SAMPLED);
+        let counts = Vec::from_iter(windows.map(|window| self.count_boundaries(&window).unwrap_or_default()));
+        let [columns, boundaries] = [0, 1].map(|which| counts.iter().map(|count| count[which]).sum::<usize>());
+        (columns > 0).then(|| boundaries as f32 / columns as f32)
+    }
+
+    /// How many active columns a window has, and how many boundaries those have in the first step.
+    fn count_boundaries(&self, window: &Tile) -> Result<[usize; 2]> {
+        self.check_room_for(window)?;
+        let (mask, [rows, columns, layers]) =
+            (self.mask(window)?, [window.rows.len(), window.columns.len(), self.layers.len()]);
+        let is_active = |row, column, layer| mask.at([row, column, layer, 0]) > 0.0;
+        let places = (0..rows).flat_map(|row| (0..columns).map(move |column| (row, column)));
+        let places = Vec::from_iter(places.filter(|&(row, column)| (0..layers).any(|it| is_active(row, column, it))));
+        let mut count = self
+            .field("evapotranspiration_rate", window, 0)?
+            .map_or(0, |rates| places.iter().filter(|&&(row, column)| rates.at([row, column, 0, 0]) > 0.0).count());
+        for kind in KINDS.iter().filter(|kind| self.has(kind.variables[0]) && !places.is_empty()) {
+            for system in 0..kind.count(&self.store)?.unwrap_or(1) {
+                let levels = kind.read(&self.store, kind.variables[0], window, 0..layers as u32, 0, system)?;
+                levels.for_each_given([rows, columns, layers, 1, 1], |[row, column, layer, ..], _| {
+                    count += usize::from(is_active(row, column, layer));
+                });
+            }
+        }
+        Ok([places.len(), count])
+    }
 }
 
 impl Boundaries {
@@ -106,12 +155,7 @@ impl Boundaries {
         // Backwards, since each entry goes before the others of its cell.
         for kind in KINDS.iter().rev().filter(|kind| aquifer.has(kind.variables[0])) {
             for system in (0..kind.count(store)?.unwrap_or(1)).rev() {
-                let read = |name, layers: std::ops::Range<u32>| {
-                    let (time, system) = (wide(&(step..step + 1)), u64::from(system)..u64::from(system) + 1);
-                    let [y, x, layer] = [&window.rows, &window.columns, &layers].map(wide);
-                    let axes = [("y", y), ("x", x), ("layer", layer), ("time", time), (kind.dimension, system)];
-                    store.require(name)?.read(axes)
-                };
+                let read = |name, layers| kind.read(store, name, window, layers, step, system);
                 let (first, mut levels, mut values) = (all.nexts.len(), Vec::new(), <[Packed; 3]>::default());
                 cells.clear();
                 read(kind.variables[0], 0..layers as u32)?.for_each_given(shape, |[row, column, layer, ..], level| {

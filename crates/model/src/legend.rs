@@ -28,6 +28,12 @@ pub struct Bulk {
     pub tables: u32,
     /// See [`Census::ragged_part`](crate::Census::ragged_part).
     pub ragged_part: f32,
+    /// See [`Census::absent_part`](crate::Census::absent_part).
+    #[serde(default)]
+    pub absent_part: f32,
+    /// How many rivers, drains, general heads and plants a column has, in a sample. A small model is not sampled.
+    #[serde(default)]
+    pub boundaries: Option<f32>,
 }
 
 /// Evenly spaced centres.

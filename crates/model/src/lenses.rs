@@ -15,19 +15,25 @@ const SHARP: f64 = 1e3;
 /// fifth among thin channels, where frames are still the quicker, and a third among lenses, where they are not.
 const MOST_SHARP_FACES: f64 = 0.28;
 
+/// A few windows that are spread over a grid.
+pub fn sample(grid: Grid) -> impl Iterator<Item = Tile> {
+    let stretch = |length: u32, k: u32| {
+        let first = length.saturating_sub(SIDE) / (WINDOWS + 1) * (k + 1);
+        first..length.min(first + SIDE)
+    };
+    (0..WINDOWS * WINDOWS)
+        .map(move |k| Tile { rows: stretch(grid.rows, k / WINDOWS), columns: stretch(grid.columns, k % WINDOWS) })
+}
+
 /// `read` gives the conductivity of each cell of a window, or anything in proportion, in order of row number. An inactive
 /// cell may have 0 or NaN. A grid that is smaller than the windows together is too small to judge, or to matter.
 pub fn has_lenses(grid: Grid, mut read: impl FnMut(&Tile) -> Result<Vec<f64>>) -> Result<bool> {
     if grid.rows.min(grid.columns) < WINDOWS * SIDE {
         return Ok(false);
     }
-    let stretch = |length: u32, k: u32| {
-        let first = (length - SIDE) / (WINDOWS + 1) * (k + 1);
-        first..first + SIDE
-    };
     let (mut faces, mut sharp) = (0.0, 0.0);
-    for k in 0..WINDOWS * WINDOWS {
-        let cells = read(&Tile { rows: stretch(grid.rows, k / WINDOWS), columns: stretch(grid.columns, k % WINDOWS) })?;
+    for window in sample(grid) {
+        let cells = read(&window)?;
         let columns = Vec::from_iter(cells.chunks_exact(grid.layers as usize));
         let along_rows = columns.chunks_exact(SIDE as usize).flat_map(|row| row.iter().zip(&row[1..]));
         for (here, there) in along_rows.chain(columns.iter().zip(&columns[SIDE as usize..])) {

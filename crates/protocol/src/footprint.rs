@@ -22,9 +22,12 @@ const ONLY_LAYER_BYTES: f64 = 40.0;
 /// A cell of a job's own matrix is held beside the model's. Among other layers and as the only one, that takes about so much.
 const VARIED_BYTES: f64 = 16.0;
 const VARIED_ONLY_LAYER_BYTES: f64 = 80.0;
-/// So much more for a cell that is nonlinear, and for each column of such cells.
+/// So much more for a cell that is nonlinear, for each column of such cells, and for a cell of each water table but the first.
 const NONLINEAR_BYTES: f64 = 20.0;
-const TANGENT_COLUMN_BYTES: f64 = 160.0;
+const TANGENT_COLUMN_BYTES: f64 = 135.0;
+const TABLE_CELL_BYTES: f64 = 70.0;
+/// A river, a drain, a general head or evapotranspiration. With no sample, we reckon with one in each nonlinear column.
+const BOUNDARY_BYTES: f64 = 25.0;
 /// With no confined layer beneath it, water thins to sheets that take local solves.
 const SHEET_COLUMN_BYTES: f64 = 50.0;
 /// A grid that is not from Zarr may have come as a matrix, and is then held in two forms.
@@ -93,24 +96,25 @@ impl<'a> Footprint<'a> {
     /// The same for any unit that does as much work as so many rows.
     fn memory_for_rows(self, rows: f64, method: Method) -> u64 {
         let Layout { origin, nonlinear, .. } = self.layout;
-        let Bulk { tables, ragged_part } = self.layout.legend.bulk;
+        let Bulk { tables, ragged_part, boundaries, .. } = self.layout.legend.bulk;
+        let of_boundaries = |usual: f32| BOUNDARY_BYTES * f64::from(boundaries.unwrap_or(usual));
         let in_frames = |Grid { layers, .. }| {
             let slots = if layers <= 8 { layers.next_power_of_two() } else { layers.next_multiple_of(4) };
             let second_form = if origin.is_none() { SECOND_FORM_BYTES } else { 0.0 };
-            CELL_BYTES + SLOT_BYTES * f64::from(slots) / f64::from(layers) + second_form
+            let varied = if layers == 1 && origin.is_some() { VARIED_ONLY_LAYER_BYTES } else { VARIED_BYTES };
+            CELL_BYTES + SLOT_BYTES * f64::from(slots) / f64::from(layers) + second_form + varied * self.varied_part
         };
         let bytes = match (method, self.layout.any_grid()) {
             (Method::NonlinearTiers, Some(grid)) => {
-                let of_column = TANGENT_COLUMN_BYTES + TABLE_COLUMN_BYTES * f64::from(tables.saturating_sub(1));
+                let of_column = TANGENT_COLUMN_BYTES + of_boundaries(1.0);
                 let of_column = of_column + if tables >= grid.layers { SHEET_COLUMN_BYTES } else { 0.0 };
+                let of_tables = TABLE_CELL_BYTES * f64::from(tables.saturating_sub(1)) / f64::from(grid.layers);
                 let of_bodies = RAGGED_BYTES * f64::from(ragged_part).clamp(0.0, 1.0).powi(3);
-                in_frames(grid) + NONLINEAR_BYTES + of_column / f64::from(grid.layers) + of_bodies
+                in_frames(grid) + NONLINEAR_BYTES + of_column / self.cells_in_a_column(grid) + of_tables + of_bodies
             }
             (Method::GridTiers, Some(grid)) if nonlinear.is_none() => {
-                let is_thin = grid.layers == 1 && origin.is_some();
-                let (more, varied) =
-                    if is_thin { (ONLY_LAYER_BYTES, VARIED_ONLY_LAYER_BYTES) } else { (0.0, VARIED_BYTES) };
-                in_frames(grid) + more + varied * self.varied_part
+                let more = if grid.layers == 1 && origin.is_some() { ONLY_LAYER_BYTES } else { 0.0 };
+                in_frames(grid) + more + of_boundaries(0.0) / self.cells_in_a_column(grid)
             }
             _ => self.row_bytes() + self.entries_per_row * working_bytes(method),
         };
@@ -123,13 +127,18 @@ impl<'a> Footprint<'a> {
         let terms = if origin.is_some() { TABLE_COLUMN_BYTES } else { FOLDED_COLUMN_BYTES };
         let terms = if nonlinear.is_some() { terms } else { 0.0 };
         let tiled = self.layout.any_grid().filter(|_| *symmetric);
-        let row_bytes = tiled.map_or(self.row_bytes(), |grid| STENCIL_BYTES + terms / f64::from(grid.layers));
+        let row_bytes = tiled.map_or(self.row_bytes(), |grid| STENCIL_BYTES + terms / self.cells_in_a_column(grid));
         (self.stored_rows(block) * row_bytes) as u64
     }
 
     /// One copy of a block of each of a job's vectors.
     pub fn job_on_disk(self, block: BlockId) -> u64 {
         (self.stored_rows(block) * JOB_VECTORS * size_of::<f64>() as f64) as u64
+    }
+
+    /// Active ones.
+    fn cells_in_a_column(self, grid: Grid) -> f64 {
+        (f64::from(grid.layers) * f64::from(1.0 - self.layout.legend.bulk.absent_part)).max(1.0)
     }
 
     fn row_bytes(self) -> f64 {

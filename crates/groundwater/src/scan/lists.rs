@@ -65,7 +65,19 @@ impl<'a> Lists<'a> {
         read.clone()
     }
 
-    /// The same, each with its cell's place among those.
+    /// The same of one cell, which has few records.
+    #[inline(always)]
+    pub fn find_one(&mut self, list: List, layer: usize, cell: usize) -> Range<usize> {
+        let (listed, read) = (self.cells[list as usize], &mut self.read[layer][list as usize]);
+        if listed.last().is_none_or(|&last| (last as usize) < cell) {
+            return 0..0;
+        }
+        let start = gallop(listed, read.end, cell);
+        *read = start..start + listed[start..].iter().take_while(|&&other| other as usize == cell).count();
+        read.clone()
+    }
+
+    /// Each record of some cells, with its cell's place among those.
     #[inline(always)]
     pub fn placed(
         &mut self,

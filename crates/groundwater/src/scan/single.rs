@@ -3,12 +3,12 @@
 use std::ops::Range;
 
 use multiversion::multiversion;
+use smallvec::SmallVec;
 
 use super::{faces::or_linear, lists::to_fixed_head};
 use crate::{
-    Packed, Tile,
+    Tile,
     laws::{self, Boundary, Evapotranspiration, Extent, Loss, NEARLY_DRY, SEALED, Side, Store, Support, lesser},
-    tile,
 };
 
 /// Conductances are in proportion to a wet thickness, which may change by this part of itself before the cell has strayed.
@@ -19,7 +19,6 @@ const MOST_STEPS: usize = 12;
 /// One cell's equation, with its neighbours' heads held.
 pub struct Single<'a> {
     pub(super) tile: &'a Tile,
-    pub(super) rates: &'a Packed,
     pub extent: Extent,
     /// The conductance to the nearest active cell above and beneath, and its head.
     pub(super) upright: [[f64; 2]; 2],
@@ -28,12 +27,12 @@ pub struct Single<'a> {
     /// Elastic, pores and the datum.
     pub(super) store: Option<[f64; 3]>,
     pub(super) weakest_link: f64,
-    /// Where it comes in each list, and among the `rates` of the withdrawals.
-    pub(super) boundaries: Range<usize>,
-    pub(super) ramps: Range<usize>,
-    pub(super) supports: Range<usize>,
+    /// Its records, which are unpacked once for all the steps, and the rates of its wells.
+    pub(super) boundaries: SmallVec<[Boundary; 3]>,
+    pub(super) ramps: SmallVec<[Evapotranspiration; 1]>,
+    pub(super) supports: SmallVec<[Support; 1]>,
+    pub(super) wells: SmallVec<[f64; 2]>,
     pub(super) fixed_faces: Range<usize>,
-    pub(super) wells: Range<usize>,
 }
 
 impl Single<'_> {
@@ -54,18 +53,11 @@ impl Single<'_> {
             Some([elastic, _, datum]) => sum += laws::linear(elastic, [head, datum]).into(),
             None => {}
         }
-        for tile::Boundary { conductance, stage, floor, .. } in
-            self.boundaries.clone().map(|at| tile.boundaries.get(at))
-        {
-            sum += Boundary { conductance, stage, floor }.loss(head, self.weakest_link);
-        }
-        self.ramps.clone().for_each(|at| sum += ramp(tile, at).loss(head));
-        for at in self.supports.clone() {
-            sum += Support { conductance: tile.supports.conductance.at(at), level: tile.supports.level.at(at) }
-                .loss(extent, head);
-        }
+        self.boundaries.iter().for_each(|it| sum += it.loss(head, self.weakest_link));
+        self.ramps.iter().for_each(|it| sum += it.loss(head));
+        self.supports.iter().for_each(|it| sum += it.loss(extent, head));
         self.fixed_faces.clone().for_each(|at| sum += to_fixed_head(tile, at, own));
-        self.wells.clone().for_each(|at| sum += laws::well(self.rates.at(at), extent, head));
+        self.wells.iter().for_each(|&rate| sum += laws::well(rate, extent, head));
         sum
     }
 
@@ -96,21 +88,17 @@ impl Single<'_> {
     }
 
     pub fn restrain(&self, from: f64, to: f64) -> f64 {
-        let to = self.ramps.clone().fold(to, |to, at| ramp(self.tile, at).restrain(from, to));
+        let to = self.ramps.iter().fold(to, |to, ramp| ramp.restrain(from, to));
         self.extent.restrain(from, to, || !self.supports.is_empty())
     }
 
     fn strays(&self, from: f64, to: f64) -> bool {
         let (Extent { bottom, thickness }, crosses) = (self.extent, |switch| crosses(switch, from, to));
         drifts(self.extent, from, to, self.store.is_some())
-            || self.boundaries.clone().any(|at| crosses(self.tile.boundaries.floor.at(at)))
+            || self.boundaries.iter().any(|it| crosses(it.floor))
             || !self.wells.is_empty() && crosses(bottom + NEARLY_DRY * thickness)
-            || self.supports.clone().any(|at| crosses(self.tile.supports.level.at(at).next_up()))
-            || self
-                .ramps
-                .clone()
-                .map(|at| ramp(self.tile, at))
-                .any(|it| crosses(it.surface) || crosses(it.surface - it.depth))
+            || self.supports.iter().any(|it| crosses(it.level.next_up()))
+            || self.ramps.iter().any(|it| crosses(it.surface) || crosses(it.surface - it.depth))
     }
 }
 

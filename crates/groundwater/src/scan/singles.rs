@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use multiversion::multiversion;
+use smallvec::SmallVec;
 
 use super::{
     Beside, Window, cut,
@@ -11,7 +12,7 @@ use super::{
 };
 use crate::{
     Tile,
-    laws::{Extent, NEARLY_DRY, Store, greater},
+    laws::{Boundary, Extent, NEARLY_DRY, Store, Support, greater},
     tile::{NO_COLUMN, Role, WaterTable, Withdrawals},
 };
 
@@ -69,9 +70,9 @@ impl<'a> Singles<'a> {
     #[inline]
     pub fn restrain(&mut self, layer: usize, column: usize, from: f64, to: f64) -> f64 {
         let (extent, cell) = (self.extent(layer, column), layer * self.beside.count() + column);
-        let ramps = self.lists.find(List::Evapotranspiration, layer, &(cell..cell + 1));
+        let ramps = self.lists.find_one(List::Evapotranspiration, layer, cell);
         let to = ramps.fold(to, |to, at| ramp(self.lists.tile, at).restrain(from, to));
-        extent.restrain(from, to, || !self.lists.find(List::Supports, layer, &(cell..cell + 1)).is_empty())
+        extent.restrain(from, to, || !self.lists.find_one(List::Supports, layer, cell).is_empty())
     }
 
     #[inline(always)]
@@ -104,21 +105,47 @@ impl<'a> Singles<'a> {
         }
         let pores = table.and_then(|table| table.pores.get(column)).copied().unwrap_or(0.0);
         let store = tile.storage.as_ref().map(|stores| [stores.elastic[cell], pores, stores.datum[cell]]);
-        let (extent, cells) = (self.extent(layer, column), &(cell..cell + 1));
-        let boundaries = self.lists.find(List::Boundaries, layer, cells);
-        Single {
+        let (Tile { boundaries, supports, .. }, extent, lists) = (tile, self.extent(layer, column), &mut self.lists);
+        let mut single = Single {
             tile,
-            rates: &self.lists.withdrawals.rate,
             extent,
             upright: [above, beneath],
             sides,
             store,
-            weakest_link: self.lists.weakest_links.get(boundaries.start).unwrap_or(0.0),
-            boundaries,
-            ramps: self.lists.find(List::Evapotranspiration, layer, cells),
-            supports: self.lists.find(List::Supports, layer, cells),
-            fixed_faces: self.lists.find(List::FixedFaces, layer, cells),
-            wells: self.lists.find(List::Withdrawals, layer, cells),
+            weakest_link: 0.0,
+            boundaries: SmallVec::new(),
+            ramps: SmallVec::new(),
+            supports: SmallVec::new(),
+            wells: SmallVec::new(),
+            fixed_faces: lists.find_one(List::FixedFaces, layer, cell),
+        };
+        for at in lists.find_one(List::Boundaries, layer, cell) {
+            let (conductance, stage, floor) =
+                (boundaries.conductance.at(at), boundaries.stage.at(at), boundaries.floor.at(at));
+            single.boundaries.push(Boundary { conductance, stage, floor });
+            single.weakest_link = lists.weakest_links.at(at);
+        }
+        for at in lists.find_one(List::Evapotranspiration, layer, cell) {
+            single.ramps.push(ramp(tile, at));
+        }
+        for at in lists.find_one(List::Supports, layer, cell) {
+            single.supports.push(Support { conductance: supports.conductance.at(at), level: supports.level.at(at) });
+        }
+        for at in lists.find_one(List::Withdrawals, layer, cell) {
+            single.wells.push(lists.withdrawals.rate.at(at));
+        }
+        single
+    }
+
+    /// Starts to fetch the faces that a cell's equation will read.
+    #[inline(always)]
+    pub fn prefetch(&self, layer: usize, column: usize) {
+        let (tile, first) = (self.lists.tile, layer * self.beside.count());
+        let north = (self.beside.of(column)[0] as usize).min(column);
+        for (faces, column) in
+            [(&tile.east, column), (&tile.south, column), (&tile.south, north), (&tile.below, column)]
+        {
+            faces.prefetch(first + column);
         }
     }
 
