@@ -29,10 +29,27 @@ The peak of the heap in bytes a cell, at two million cells in 8 blocks that are 
 | *The stored tile and its right-hand side alone: before; after* | 224; 122 | 140; 98 | 116; 80 | 72; 66 |
 
 In `freewheel solve` every block is made at once, so the load's own peak counts too. Assembly now reads each cell once for its faces and its water table, sorts no list, and holds the store's
-boundaries packed. With 32 threads on two million cells, the resident size at the end of the load fell from 950 bytes a cell to 430, with the packing.
+boundaries packed. With 32 threads on two million cells, the resident size at the end of the load fell from 950 bytes a cell to 430, with the packing, and its peak from 1,370 to 670, in one run each.
+
+## Time
+
+Processor ns a cell by `perf`, on a crowded machine, where times scatter by a tenth. **The sweeps as a whole are no faster:** the pieces below gained, and unpacking took that back.
+
+| Change | Before | After |
+| --- | --- | --- |
+| Europe's faces, drifts and marks of slopes, only where the cover is | 960 | 640 |
+| Its lists, gathered into lanes, with their unpacking | 640 | 600 |
+| Copying rows for local solves: a directory of each list, prefetches, outlets of 40 bytes for 80, and `popcnt`. As a multiple of evaluating those rows | 3.0 | 2.6 |
+
+What is left is spread evenly, over passes of 1 to 3% of a night each. The scans already take their lanes across columns. To halve them, the passes over a row would have to be fused, or skipped where heads have hardly moved. Neither was tried.
+
+## What the allocator keeps
+
+Confined Europe in 8 blocks on 8 threads has a heap of 350 bytes a cell, and `freewheel solve` peaks at 610. The load leaves 550 resident, in pieces that the solve cannot all use.
+With `MIMALLOC_PURGE_DELAY=0` the peak was 500, but the kernel took 1.2 µs a cell for 0.25, which is a tenth of the job. So that is left as it was. Workers keep [one heap](whole-machines.md), and make only a few blocks at a time.
 
 ## Wrong guesses
 
-- **That skipping the absent cover would halve the scans.** Faces, drifts and slopes fell by a third, and unpacking rows took it back. The pages of a ragged cover are 45% of all, for 11% of the cells.
+- **That skipping the absent cover would halve the scans.** Faces, drifts and slopes fell by a third, and unpacking rows took it back. A ragged cover with 11% of the cells meets about 45% of the stretches whose slopes are kept.
 - **That a random read of a packed array is nearly free.** With one path for all forms the province's set-up and strays took 20 to 60% longer. A plain array now has a path of its own, and the province's faces stay plain.
 - **That the job's memory was the sweeps'.** One cell at rest made the tally build 16 bytes a column of neighbours for good, and the search for dry wells opened and checked every block again.

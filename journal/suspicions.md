@@ -72,7 +72,7 @@ The independent tests of `c0bd6c09` left leads, by area, and suspicions from the
 | journal J14 | A load of many blocks never ends | Not there: 12,000 blocks were loaded on 36 workers on four crowded cores in 95 s, though a lead took office 18 times |
 | pages J86 | Weaknesses of gateways | No stop was shown: with 3,000 idle callers at a test cluster's gateway, three jobs of three were certified, and it held 27 MB. The rest are as gateways.md and operating.md say, by reading |
 | journal J23 | `restore` refuses after a power cut though no client was told | Still so, by design: 63 of 300 simulated seeds. The disks look just as if a better replica were lost |
-| journal J6 | Admission counts too little memory | Shown (J6; no kills. Open for changes of `k` and dense boundaries) |
+| journal J6 | Admission counts too little memory | Shown (J6; no kills) |
 | journal J25 | Two sequences failed with their messages lost | Not there: seeds 1205 and 1221 each passed once on crowded cores. The refusal is as promised, since a site needs two live machines |
 | journal J31 | A repeated key of a format 3 job with edits is refused | Still so, by reading tests/test_upgrading.py, which requires it: the edit now means something else, and the refusal names the old job |
 | pages J54, journal J4 | Empty workers found a new cluster | Shown (J54; narrowed, still open) |

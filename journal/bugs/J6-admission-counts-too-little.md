@@ -25,12 +25,12 @@ Tests: `tests/test_estimates.py::test_one_layer_fits_in_what_it_is_said_to_need`
 nearly as many columns as cells. A layout now has the part that is absent, from the census, and the boundaries in a column, from five windows of the store. A job's own matrix is charged under a water table too.
 [Packed tiles](../packed-tiles.md) take a quarter less as well.
 
-| The estimate over the heap's peak, in 8 blocks solved in turns. Workers take up to 15% more than that heap | Europe | Confined | India | Province | `hills` | `coast` | `mountains` | `valleys` | `deep` | `delta` |
+| The formula's estimate over the heap's peak, in 8 blocks solved in turns. A worker's resident size is above its heap | Europe | Confined | India | Province | `hills` | `coast` | `mountains` | `valleys` | `deep` | `delta` |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | Before both changes | 0.60 | 0.59 | 1.16 | 1.21 | | | | | | |
-| Now | 1.07 | 1.06 | 1.31 | 1.32 | 1.45 | 1.08 | 1.19 | 1.14 | 1.21 | **0.84** |
+| Now | 1.07 | 1.05 | 1.31 | 1.32 | 1.45 | 1.08 | 1.19 | 1.14 | 1.21 | **0.84** |
 
-**Limits.** A sample can miss a region that is full of boundaries, and models that were loaded before have none. Methods other than the tiers of a grid are charged nothing for another `k`. Placement, and the choice of what runs side by side, go by the model's estimate.
+**Limits.** `delta`, whose layers end in every square, still takes a fifth more than its estimate. A sample can miss a region that is full of boundaries, and models that were loaded before have none. Methods other than the tiers of a grid are charged nothing for another `k`. Placement, and the choice of what runs side by side, go by the model's estimate.
 Workers still drop what they have no room for.
 
 **Cost.** A model of one layer that only just fitted may be refused. A load of over 100,000 columns first reads five chunks of its mask and of each system of boundaries.
