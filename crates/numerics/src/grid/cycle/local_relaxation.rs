@@ -6,7 +6,7 @@
 
 use super::{Finest, Restricted};
 use crate::grid::{
-    network::{Column, solve_ladders, substitute},
+    network::{Column, Marks, solve_ladders, substitute},
     vectorised,
 };
 
@@ -71,7 +71,9 @@ impl<const N: usize> Finest<N> {
             }
             *before = r[i] - *before;
         }
-        restrict(self, &numbers, &before, restricted);
+        let mut marks = Marks::none(self.runs.len());
+        touched.iter().for_each(|&i| marks.0[i] = 1);
+        restrict(self, (&marks, &numbers), &before, restricted);
         lost.iter().sum()
     }
 
@@ -178,12 +180,15 @@ vectorised! {
         worst
     }
 
-    fn restrict<const N: usize>(finest: &Finest<N>, numbers: &[u32], changes: &[Column<N>], restricted: Restricted<N>) {
-        finest.p.restrict_some(
-            &finest.p.select(numbers, true),
-            #[inline(always)] |i| changes[numbers[i] as usize],
-            #[inline(always)] |i, part, share| restricted[part][i] += share,
-        );
+    fn restrict<const N: usize>(finest: &Finest<N>, which: (&Marks, &[u32]), changes: &[Column<N>], restricted: Restricted<N>) {
+        let (marks, numbers) = which;
+        for (selection, restricted) in std::hint::black_box(&finest.p.select(marks, true)[..]).iter().zip(restricted) {
+            finest.p.restrict_some(
+                selection,
+                #[inline(always)] |first, room| room.iter_mut().zip(&numbers[first..]).for_each(|(it, &k)| *it = changes[k as usize]),
+                restricted,
+            );
+        }
     }
 
     fn factor<const N: usize>(finest: &Finest<N>, region: &mut Region<N>) {

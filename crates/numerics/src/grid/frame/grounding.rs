@@ -1,4 +1,4 @@
-//! Carrying a change of the ground down a frame's levels, at a cost in proportion to the columns that have changed.
+//! Carrying a change of the ground down a frame's levels, at a cost in proportion to the rows that have changed.
 //!
 //! Drains and rivers change only the ground, but change it by orders of magnitude. The levels are built without them. A cell
 //! with *extra* ground then follows its parents only as far as its links outweigh that, so its weights are scaled down, and
@@ -6,18 +6,23 @@
 //!
 //! The parents of a column that has changed sum theirs afresh, so nothing is left behind when a drain switches off.
 
+use std::ops::Range;
+
 use crate::grid::{
     coarsening::Rim,
-    cycle::{Finest, Level, Multigrid, Reach, Restricted, Stage},
-    network::{BATCH, Column, Shallow, Sparse, fetch, solve_batch},
+    cycle::{Finest, Level, Multigrid, Restricted, Selection, Stage, Transfer, links_of},
+    network::{Column, Exceptions, Ladders, Marks, Shallow, along, fetch},
     vectorised,
 };
+
+/// A cell with no links and no extra ground follows its parents wholly, as if it had these.
+const LEAST_LINKS: f32 = 1e-25;
 
 pub(super) struct Grounding<const N: usize> {
     /// The ground that the finest level was built with.
     pub built: Shallow<N>,
     /// Which of its columns have changed since they were last carried down.
-    pub has_changed: Vec<bool>,
+    pub has_changed: Marks,
     /// From fine to coarse.
     coarser: Vec<Ledger<N>>,
     /// The ground that was built into the tile's part of the coarsest level, on its border.
@@ -26,36 +31,35 @@ pub(super) struct Grounding<const N: usize> {
 
 /// What a coarser level keeps.
 struct Ledger<const N: usize> {
-    built: Sparse<N>,
+    built: Exceptions<N>,
     /// Of the weights by which the finer level followed it then.
-    shortfalls: Sparse<N>,
+    sums: Exceptions<N>,
     /// The extra ground that comes from the overlap, and that from the tile's own cells.
     extra: [Shallow<N>; 2],
 }
 
-/// How far some columns follow their parents, as that is found a batch at a time.
-struct Scales<const N: usize> {
-    /// Where each of the level's columns is among them, counting from 1. It is 0 for the others, and for the void.
-    numbers: Vec<u32>,
-    found: Vec<Column<N>>,
-    /// The ladders that wait, and how many they are.
-    ladders: [[Column<N>; BATCH]; 3],
-    waiting: usize,
+#[derive(Default)]
+struct Room<const N: usize> {
+    /// For a pair of bands.
+    ladders: Ladders<N>,
+    ground: Vec<Column<N>>,
+    /// For a whole coarser level.
+    sums: Vec<Column<N>>,
 }
 
 impl<const N: usize> Grounding<N> {
     pub fn new(built: Shallow<N>, finest: &Finest<N>, coarser: &Multigrid<N>, on_border: &Rim<N>) -> Self {
-        let grounds =
-            coarser.stages.iter().map(|it| ground_of(&it.level)).chain([Sparse::of(&coarser.bottom.a.ground)]);
+        let bottom = &coarser.bottom.a.ground;
+        let of_stages = coarser.stages.iter().map(|it| (it.level.b.len() - 1, ground_of(&it.level)));
+        let grounds = of_stages.chain([(bottom.len(), exceptions(bottom))]);
         let transfers = [&finest.p].into_iter().chain(coarser.stages.iter().map(|stage| &stage.p));
-        let ledgers = grounds.zip(transfers).map(|(ground, p)| Ledger {
-            extra: [(); 2].map(|()| Shallow::zero(ground.len(), built.depth)),
-            shortfalls: p.shortfalls(),
-            built: ground,
+        let ledgers = grounds.zip(transfers).map(|((columns, built), p)| Ledger {
+            extra: [(); 2].map(|()| Shallow::zero(columns, finest.ground.depth)),
+            sums: p.sums(),
+            built,
         });
-        let columns = built.values.chunks(built.depth).zip(finest.ground.values.chunks(built.depth));
         Self {
-            has_changed: columns.take(finest.runs.len()).map(|(then, now)| then.iter().ne(now)).collect(),
+            has_changed: differences(&built, &finest.ground, finest.runs.len()),
             coarser: ledgers.collect(),
             on_border: on_border.columns.iter().map(|own| own.ground).collect(),
             built,
@@ -71,63 +75,82 @@ impl<const N: usize> Grounding<N> {
         on_border: &mut Rim<N>,
         stays: &[Vec<bool>],
     ) {
-        let mut reach = follow_finest(self, finest, &stays[0], r, [&mut coarser.first().b[..], own_residual]);
+        let room = &mut Room { sums: vec![Column::ZERO; own_residual.len()], ..Room::default() };
+        let mut changed = follow_finest(self, finest, &stays[0], r, [&mut coarser.first().b[..], own_residual], room);
         for (depth, stage) in coarser.stages.iter_mut().enumerate() {
             let [ledger, below, ..] = &mut self.coarser[depth..] else { unreachable!("the bottom is no stage") };
-            reach = follow_stage(ledger, &reach, stage, &stays[depth + 1], below);
+            changed = follow_stage([ledger, below], &changed, stage, &stays[depth + 1], room);
         }
-        let bottom = self.coarser.last().expect("there is a bottom level");
-        coarser.bottom.set_ground(present_ground(bottom, &Vec::from_iter(0..bottom.built.len())));
+        let (bottom, mut ground) = (self.coarser.last().expect("there is a bottom level"), Vec::new());
+        present_ground(bottom, 0..coarser.bottom.a.len(), &mut ground);
+        coarser.bottom.set_ground(ground);
         follow_on_border(bottom, &self.on_border, on_border);
     }
 }
 
 impl<const N: usize> Ledger<N> {
-    /// The `sums` are numbered as the reach has them.
+    /// How far some columns of the finer level follow their parents, once the ladders have their links as inflows, and are tied by
+    /// those and the extra ground.
     #[inline(always)]
-    fn set_extra(&mut self, reach: &Reach, sums: &[[Column<N>; 2]]) {
-        for (&i, sums) in reach.columns.iter().zip(&sums[1..]) {
-            self.extra[0].set(i, sums[0]);
-            self.extra[1].set(i, sums[1]);
+    fn solve<'a>(&self, columns: Range<usize>, ladders: &'a mut Ladders<N>) -> (Range<usize>, &'a [Column<N>]) {
+        ladders.solve();
+        for (k, built) in self.sums.among(columns.clone()) {
+            ladders.inflows[k] = ladders.inflows[k] * built;
         }
+        (columns, &ladders.inflows)
     }
 }
 
-impl<const N: usize> Scales<N> {
-    fn new(columns: usize, most: usize) -> Self {
-        let (numbers, found) = (vec![0; columns + 1], Vec::with_capacity(most + BATCH));
-        Self { numbers, found, ladders: [[Column::ZERO; BATCH]; 3], waiting: 0 }
-    }
-
-    #[inline(always)]
-    fn add(&mut self, i: usize, links: Column<N>, extra: Column<N>, below: Column<N>) {
-        // With no extra ground it follows wholly, even if it has no links.
-        let links = if Column::ZERO.falls_below(extra) { links } else { Column::ONE };
-        let k = self.waiting % BATCH;
-        (self.ladders[0][k], self.ladders[1][k], self.ladders[2][k]) = (links + extra, below, links);
-        (self.numbers[i], self.waiting) = ((self.found.len() + k + 1) as u32, k + 1);
-        if self.waiting == BATCH {
-            find_scales(self);
-        }
+/// Sets the marked `parents` among the `sums` to what some selections give them of a vector that they `read`. The others are spoilt.
+#[inline(always)]
+fn sum_afresh<const N: usize>(
+    (p, selections): (&Transfer<N>, &[Selection]),
+    parents: &[Range<usize>],
+    sums: &mut [Column<N>],
+    mut read: impl FnMut(usize, &mut [Column<N>]),
+) {
+    parents.iter().for_each(|parents| sums[parents.clone()].fill(Column::ZERO));
+    for selection in selections {
+        p.restrict_some(selection, #[inline(always)] |first, room| read(first, room), sums);
     }
 }
 
 vectorised! {
-    fn ground_of<const N: usize>(level: &Level<N>) -> Sparse<N> {
-        let mut ground = Sparse::zero(level.b.len() - 1);
-        for i in 0..ground.len() {
-            ground.set(i, level.upright(i)[1]);
+    fn ground_of<const N: usize>(level: &Level<N>) -> Exceptions<N> {
+        let mut ground = Vec::with_capacity(level.b.len());
+        for i in 0..level.b.len() - 1 {
+            ground.push(level.upright(i)[1]);
         }
-        ground.shrink_to_fit();
-        ground
+        exceptions(&ground)
     }
 
-    fn present_ground<const N: usize>(ledger: &Ledger<N>, columns: &[usize]) -> Vec<Column<N>> {
-        let (others, own, mut ground) = (ledger.extra[0].view(), ledger.extra[1].view(), Vec::with_capacity(columns.len()));
-        for &i in columns {
-            ground.push(ledger.built.get(i) + (others.get(i) + own.get(i)));
+    /// The columns that are not zero.
+    fn exceptions<const N: usize>(ground: &[Column<N>]) -> Exceptions<N> {
+        let mut found = Vec::new();
+        for (i, &ground) in (0..).zip(ground) {
+            if Column::ZERO.falls_below(ground) {
+                found.push((i, ground));
+            }
         }
-        ground
+        found.shrink_to_fit();
+        Exceptions(found)
+    }
+
+    fn differences<const N: usize>(then: &Shallow<N>, now: &Shallow<N>, columns: usize) -> Marks {
+        let (then, now, mut marks) = (then.view(), now.view(), Marks::none(columns));
+        for (i, mark) in marks.0[..columns].iter_mut().enumerate() {
+            *mark = u8::from(then.get(i).falls_below(now.get(i)));
+        }
+        marks
+    }
+
+    fn present_ground<const N: usize>(ledger: &Ledger<N>, columns: Range<usize>, ground: &mut Vec<Column<N>>) {
+        let (others, own, first) = (ledger.extra[0].view(), ledger.extra[1].view(), columns.start);
+        ground.resize(columns.len(), Column::ZERO);
+        along!(columns.len(), |at| at.set(ground, others.of(at.after(first)) + own.of(at.after(first))));
+        for (k, built) in ledger.built.among(columns) {
+            ground[k] += built;
+        }
     }
 
     fn follow_on_border<const N: usize>(bottom: &Ledger<N>, built: &[Column<N>], on_border: &mut Rim<N>) {
@@ -136,75 +159,87 @@ vectorised! {
         }
     }
 
-    fn find_scales<const N: usize>(scales: &mut Scales<N>) {
-        let [tied, below, links] = &mut scales.ladders;
-        solve_batch(tied, below, links, |_| ());
-        scales.found.extend_from_slice(&links[..std::mem::take(&mut scales.waiting)]);
-    }
-
+    /// Returns the columns of the next level that have changed.
     fn follow_finest<const N: usize>(
         grounding: &mut Grounding<N>,
         finest: &mut Finest<N>,
         stays: &[bool],
         r: &[Column<N>],
         restricted: Restricted<N>,
-    ) -> Reach {
-        let Grounding { built, has_changed, coarser, .. } = grounding;
-        let (ground, built, ahead) = (finest.ground.view(), built.view(), 2 * finest.runs.widest);
-        let mut scales = Scales::new(stays.len(), has_changed.iter().filter(|&&it| it).count());
-        for run in finest.runs.all().iter().filter(|run| has_changed[run.columns()].iter().fold(false, |any, &it| any | it)) {
-            let [held, of_west, of_north] = finest.edges_of(run);
-            for (k, i) in run.columns().enumerate().filter(|&(_, i)| has_changed[i]) {
-                fetch(held, k + ahead);
-                fetch(&finest.below, i + ahead);
-                if !stays[i] {
-                    let links = (held[k][0] + of_west[k][0]) + (held[k][1] + of_north[k][1]);
-                    scales.add(i, links, (ground.get(i) - built.get(i)).max(Column::ZERO), finest.below[i]);
-                }
+        room: &mut Room<N>,
+    ) -> Marks {
+        let (Grounding { built, has_changed, coarser, .. }, Room { ladders, sums, .. }) = (grounding, room);
+        let (ground, built, ledger) = (finest.ground.view(), built.view(), &mut coarser[0]);
+        let mut changed = Marks::none(restricted[0].len() - 1);
+        for pair in (0..finest.p.bands()).filter(|&pair| has_changed.any(finest.runs.columns_of(pair))) {
+            let columns = finest.runs.columns_of(pair);
+            ladders.resize(columns.len());
+            ladders.below[..columns.len()].copy_from_slice(&finest.below[columns.clone()]);
+            for run in finest.runs.of(2 * pair, 0..3).iter().chain(finest.runs.of(2 * pair + 1, 0..3)) {
+                let (edges, Range { start, end }) = (finest.edges_of(run), run.columns());
+                let within = start - columns.start..end - columns.start;
+                let (tied, inflows) = (&mut ladders.tied[within.clone()], &mut ladders.inflows[within]);
+                along!(end - start, |at| {
+                    fetch(edges[0], at.0 + columns.len());
+                    fetch(&finest.below, start + at.0 + columns.len());
+                    let [east, west, south, north] = links_of(at, edges);
+                    let links = ((east + west) + (south + north)).max(at.all(LEAST_LINKS));
+                    at.set(tied, links + (ground.of(at.after(start)) - built.of(at.after(start))).max(Column::ZERO));
+                    at.set(inflows, links);
+                });
             }
+            finest.p.set_sums(pair, ledger.solve(columns, ladders), stays, has_changed, &mut changed);
         }
-        find_scales(&mut scales);
-        let reach = finest.p.reach(&Vec::from_iter(has_changed.iter().map(|&it| u32::from(it)).chain([0])));
-        has_changed.fill(false);
-        finest.p.scale(&reach.selection, &coarser[0].shortfalls, &scales.numbers, &scales.found);
+        has_changed.0.fill(0);
 
-        let (numbers, mut sums) = (&reach.numbers[..], vec![[Column::ZERO; 2]; reach.columns.len() + 1]);
-        finest.p.restrict_some(
-            &reach.selection,
-            #[inline(always)] |i| (ground.get(i) - built.get(i)).max(Column::ZERO),
-            #[inline(always)] |i, part, share| sums[numbers[i] as usize][part] += share,
-        );
-        coarser[0].set_extra(&reach, &sums);
-        for &i in &reach.columns {
-            (restricted[0][i], restricted[1][i]) = (Column::ZERO, Column::ZERO);
+        let (selections, parents) = (finest.p.select(&changed, false), Vec::from_iter(changed.stretches()));
+        for ((selection, extra), restricted) in std::hint::black_box(&selections[..]).chunks(1).zip(&mut ledger.extra).zip(restricted) {
+            sum_afresh((&finest.p, selection), &parents, sums, #[inline(always)] |first, room| {
+                along!(room.len(), |at| at.set(room, (ground.of(at.after(first)) - built.of(at.after(first))).max(Column::ZERO)));
+            });
+            parents.iter().for_each(|parents| extra.set_all(parents.start, &sums[parents.clone()]));
+            sum_afresh((&finest.p, selection), &parents, sums, #[inline(always)] |first, room| {
+                let r = &r[first..][..room.len()];
+                along!(room.len(), |at| {
+                    fetch(r, at.0 + 2 * finest.runs.widest);
+                    at.set(room, at.get(r));
+                });
+            });
+            parents.iter().for_each(|parents| restricted[parents.clone()].copy_from_slice(&sums[parents.clone()]));
         }
-        finest.p.restrict_some(
-            &reach.selection,
-            #[inline(always)] |i| { fetch(r, i + ahead); r[i.min(r.len() - 1)] },
-            #[inline(always)] |i, part, share| restricted[part][if numbers[i] == 0 { numbers.len() - 1 } else { i }] += share,
-        );
-        reach
+        changed
     }
 
-    fn follow_stage<const N: usize>(ledger: &Ledger<N>, changed: &Reach, stage: &mut Stage<N>, stays: &[bool], below: &mut Ledger<N>) -> Reach {
-        let (Stage { level, p }, extra) = (stage, [ledger.extra[0].view(), ledger.extra[1].view()]);
-        let links = level.set_ground(&changed.columns, &present_ground(ledger, &changed.columns));
-        let mut scales = Scales::new(stays.len(), links.len());
-        for (&i, &links) in changed.columns.iter().zip(&links).filter(|&(&i, _)| !stays[i]) {
-            scales.add(i, links, extra[0].get(i) + extra[1].get(i), level.upright(i)[0]);
+    /// The same for a level that `has_changed`. The ledgers are its own and the next's.
+    fn follow_stage<const N: usize>(
+        ledgers: [&mut Ledger<N>; 2],
+        has_changed: &Marks,
+        stage: &mut Stage<N>,
+        stays: &[bool],
+        room: &mut Room<N>,
+    ) -> Marks {
+        let (Stage { level, p }, [ledger, below], Room { ladders, ground, sums }) = (stage, ledgers, room);
+        let (extra, mut changed) = ([ledger.extra[0].view(), ledger.extra[1].view()], Marks::none(p.coarse));
+        for pair in 0..p.bands() {
+            let columns @ Range { start, end } = level.columns_of(pair);
+            if !has_changed.any(columns.clone()) {
+                continue;
+            }
+            present_ground(ledger, columns.clone(), ground);
+            level.set_ground(pair, ground, ladders);
+            let (tied, inflows) = (&mut ladders.tied[..end - start], &mut ladders.inflows[..end - start]);
+            along!(end - start, |at| {
+                let links = at.get(inflows).max(at.all(LEAST_LINKS));
+                at.set(tied, links + (extra[0].of(at.after(start)) + extra[1].of(at.after(start))));
+                at.set(inflows, links);
+            });
+            p.set_sums(pair, below.solve(columns, ladders), stays, has_changed, &mut changed);
         }
-        find_scales(&mut scales);
-        let reach = p.reach(&changed.numbers);
-        p.scale(&reach.selection, &below.shortfalls, &scales.numbers, &scales.found);
-        let mut sums = vec![[Column::ZERO; 2]; reach.columns.len() + 1];
-        for (part, extra) in std::hint::black_box(&extra[..]).iter().enumerate() {
-            p.restrict_some(
-                &reach.selection,
-                #[inline(always)] |i| extra.get(i),
-                #[inline(always)] |i, _, share| sums[reach.numbers[i] as usize][part] += share,
-            );
+        let (selections, parents) = (p.select(&changed, false), Vec::from_iter(changed.stretches()));
+        for (extra, below) in std::hint::black_box(&extra[..]).iter().zip(&mut below.extra) {
+            sum_afresh((p, &selections), &parents, sums, #[inline(always)] |first, room| extra.copy_to(first, room));
+            parents.iter().for_each(|parents| below.set_all(parents.start, &sums[parents.clone()]));
         }
-        below.set_extra(&reach, &sums);
-        reach
+        changed
     }
 }

@@ -3,7 +3,7 @@
 use crate::grid::{
     Shape,
     cycle::{Finest, Selection, Transfer},
-    network::{Column, Network},
+    network::{Column, Marks, Network},
     vectorised,
 };
 
@@ -11,7 +11,7 @@ pub(super) struct Inlets {
     /// The links from the ring inwards: the column inside, the one on the ring, the edge, and the number of the inflow.
     links: Vec<[u32; 4]>,
     /// The weights of the columns inside, and the number of the inflow of each column that those read. Inflow 0 is none.
-    selection: Selection,
+    selections: [Selection; 2],
     numbers: Vec<u32>,
 }
 
@@ -26,8 +26,9 @@ impl Inlets {
                 links.push([inside as u32, outside as u32, edge as u32, numbers[inside]]);
             }
         }
-        let selection = p.select(&numbers, true);
-        Self { links, numbers: p.columns_of(&selection).map(|i| numbers[i as usize]).collect(), selection }
+        let selections = p.select(&Marks(numbers.iter().map(|&it| u8::from(it != 0)).collect()), true);
+        let read = selections.iter().flat_map(|selection| p.columns_of(selection));
+        Self { links, numbers: read.map(|i| numbers[i as usize]).collect(), selections }
     }
 
     /// Takes the ring's columns of `r` as how far it has risen, and adds the effect to the residual and to its restriction.
@@ -44,10 +45,12 @@ vectorised! {
             r[inside as usize] += inflow;
             inflows[number as usize] += inflow;
         }
-        finest.p.restrict_some(
-            &inlets.selection,
-            #[inline(always)] |_| inflows[*numbers.next().expect("there is one for each") as usize],
-            #[inline(always)] |i, _, share| restricted[i] += share,
-        );
+        for selection in std::hint::black_box(&inlets.selections[..]) {
+            finest.p.restrict_some(
+                selection,
+                #[inline(always)] |_, room| room.iter_mut().zip(&mut numbers).for_each(|(it, &k)| *it = inflows[k as usize]),
+                restricted,
+            );
+        }
     }
 }

@@ -12,14 +12,20 @@ use super::lanes::{self, in_vectors};
 /// Stands in for a sum of conductances that is zero, so that dividing by it is harmless.
 pub(crate) const TINY: f32 = 1e-30;
 
-/// `N` is at most 64, and layers beyond the model's are absent cells.
+/// `N` is at most 64, and layers beyond the model's are absent cells. With more than `N` lanes it is several columns side by side,
+/// as a [`Bundle`](super::Bundle) reads them, and each gets the bits that it would get alone.
 #[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
 #[repr(transparent)]
-pub(crate) struct Column<const N: usize>(pub [f32; N]);
+pub(crate) struct Column<const N: usize, const W: usize = N>(pub [f32; W]);
 
-impl<const N: usize> Column<N> {
-    pub const ZERO: Self = Self([0.0; N]);
-    pub const ONE: Self = Self([1.0; N]);
+impl<const N: usize, const W: usize> Column<N, W> {
+    pub const ZERO: Self = Self([0.0; W]);
+    pub const ONE: Self = Self([1.0; W]);
+
+    #[inline(always)]
+    pub const fn all(value: f32) -> Self {
+        Self([value; W])
+    }
 
     #[inline(always)]
     pub fn by_layer(value: impl FnMut(usize) -> f32) -> Self {
@@ -30,7 +36,10 @@ impl<const N: usize> Column<N> {
     /// always meet the conductance out of the last layer, which is zero.
     #[inline(always)]
     pub fn raised(self, steps: usize) -> Self {
-        let (vectors, rest) = (steps / lanes::lanes(N), steps % lanes::lanes(N));
+        if const { W > N } {
+            return self.shuffled(self, |lane| lane - lane % N + (lane + steps) % N);
+        }
+        let (vectors, rest) = (steps / lanes::lanes(W), steps % lanes::lanes(W));
         in_vectors!(
             self.raised_by_vectors(vectors),
             self.raised_by_vectors(vectors + 1),
@@ -46,14 +55,33 @@ impl<const N: usize> Column<N> {
                 (_, seam) => _mm_shuffle_ps::<0x98>(seam, far),
             }
         );
-        Self::by_layer(|layer| self.0[(layer + steps) % N])
+        Self::by_layer(|layer| self.0[(layer + steps) % W])
+    }
+
+    /// Each lane takes one `from` those of this and then of another. Which it is must be known when compiling.
+    #[inline(always)]
+    pub fn shuffled(self, other: Self, from: impl Fn(usize) -> usize) -> Self {
+        if const { W == 8 } {
+            in_vectors!(
+                self,
+                other,
+                |a, b| {
+                    let at = |lane: usize| from(lane) as i32;
+                    let from = _mm256_setr_epi32(at(0), at(1), at(2), at(3), at(4), at(5), at(6), at(7));
+                    let is_other = _mm256_castsi256_ps(_mm256_cmpgt_epi32(from, _mm256_set1_epi32(7)));
+                    _mm256_blendv_ps(_mm256_permutevar8x32_ps(a, from), _mm256_permutevar8x32_ps(b, from), is_other)
+                },
+                _mm_or_ps(a, b)
+            );
+        }
+        Self::by_layer(|lane| [self, other][from(lane) / W].0[from(lane) % W])
     }
 
     #[inline(always)]
     fn raised_by_vectors(self, vectors: usize) -> Self {
-        let (mut raised, lanes) = (self, lanes::lanes(N));
-        for k in 0..N / lanes {
-            raised.0[k * lanes..][..lanes].copy_from_slice(&self.0[(k + vectors) * lanes % N..][..lanes]);
+        let (mut raised, lanes) = (self, lanes::lanes(W));
+        for k in 0..W / lanes {
+            raised.0[k * lanes..][..lanes].copy_from_slice(&self.0[(k + vectors) * lanes % W..][..lanes]);
         }
         raised
     }
@@ -96,7 +124,7 @@ impl<const N: usize> Column<N> {
     fn bits<const FIRST: i32>(self) -> Self {
         in_vectors!(
             self,
-            Self([f32::from_bits(0xFFFF); N]),
+            Self([f32::from_bits(0xFFFF); W]),
             |a, b| _mm256_cvtepi32_ps(_mm256_and_si256(
                 _mm256_srli_epi32::<FIRST>(_mm256_castps_si256(a)),
                 _mm256_castps_si256(b)
@@ -109,6 +137,20 @@ impl<const N: usize> Column<N> {
     /// Two columns of any numbers that are not negative, in the bits of one. Each is rounded to its upper sixteen, as a bfloat16.
     #[inline(always)]
     pub fn shortened(self, other: Self) -> Self {
+        in_vectors!(
+            self,
+            other,
+            |a, b| {
+                let [a, b] = [_mm256_castps_si256(a), _mm256_castps_si256(b)];
+                let (a, b) = (_mm256_add_epi32(a, _mm256_set1_epi32(0x8000)), _mm256_add_epi32(b, _mm256_set1_epi32(0x8000)));
+                _mm256_castsi256_ps(_mm256_blend_epi16::<0x55>(a, _mm256_srli_epi32::<16>(b)))
+            },
+            {
+                let [a, b] = [_mm_castps_si128(a), _mm_castps_si128(b)];
+                let (a, b) = (_mm_add_epi32(a, _mm_set1_epi32(0x8000)), _mm_add_epi32(b, _mm_set1_epi32(0x8000)));
+                _mm_castsi128_ps(_mm_or_si128(_mm_and_si128(a, _mm_set1_epi32(-0x10000)), _mm_srli_epi32::<16>(b)))
+            }
+        );
         let upper = |number: f32| number.to_bits().wrapping_add(0x8000) & 0xFFFF_0000;
         Self::by_layer(|layer| f32::from_bits(upper(self.0[layer]) | upper(other.0[layer]) >> 16))
     }
@@ -124,7 +166,7 @@ impl<const N: usize> Column<N> {
     fn upper<const SHIFT: i32>(self) -> Self {
         in_vectors!(
             self,
-            Self([f32::from_bits(0xFFFF_0000); N]),
+            Self([f32::from_bits(0xFFFF_0000); W]),
             |a, b| _mm256_and_ps(_mm256_castsi256_ps(_mm256_slli_epi32::<SHIFT>(_mm256_castps_si256(a))), b),
             _mm_and_ps(_mm_castsi128_ps(_mm_slli_epi32::<SHIFT>(_mm_castps_si128(a))), b)
         );
@@ -140,13 +182,13 @@ impl<const N: usize> Column<N> {
     /// To the nearest whole number, from 0 to 2²³.
     #[inline(always)]
     pub fn rounded(self) -> Self {
-        (self + Self([8_388_608.0; N])) - Self([8_388_608.0; N])
+        (self + Self([8_388_608.0; W])) - Self([8_388_608.0; W])
     }
 
     /// Safe to divide by.
     #[inline(always)]
     pub fn nonzero(self) -> Self {
-        self.max(Self([TINY; N]))
+        self.max(Self([TINY; W]))
     }
 
     /// Two conductances one after the other.
@@ -177,14 +219,14 @@ impl<const N: usize> Column<N> {
     #[inline(always)]
     pub fn layers_below(self, other: Self) -> u64 {
         #[cfg(target_arch = "x86_64")]
-        if const { N.is_multiple_of(4) } {
+        if const { W.is_multiple_of(4) } {
             use std::arch::x86_64::*;
             let mut bits = 0;
-            for k in (0..N / lanes::lanes(N)).map(|k| k * lanes::lanes(N)) {
+            for k in (0..W / lanes::lanes(W)).map(|k| k * lanes::lanes(W)) {
                 let (a, b) = (self.0[k..].as_ptr(), other.0[k..].as_ptr());
                 // SAFETY: as in `in_vectors`.
                 let part = unsafe {
-                    if const { lanes::needs_avx2(N) } {
+                    if const { lanes::needs_avx2(W) } {
                         _mm256_movemask_ps(_mm256_cmp_ps::<_CMP_LT_OQ>(_mm256_loadu_ps(a), _mm256_loadu_ps(b)))
                     } else {
                         _mm_movemask_ps(_mm_cmplt_ps(_mm_loadu_ps(a), _mm_loadu_ps(b)))
@@ -194,17 +236,17 @@ impl<const N: usize> Column<N> {
             }
             return bits;
         }
-        (0..N).fold(0, |bits, layer| bits | u64::from(self.0[layer] < other.0[layer]) << layer)
+        (0..W).fold(0, |bits, layer| bits | u64::from(self.0[layer] < other.0[layer]) << layer)
     }
 
     /// Adds it to numbers in double precision, and returns what those have really gained.
     #[inline(always)]
-    pub fn add_to(self, sums: &mut [f64; N]) -> Self {
+    pub fn add_to(self, sums: &mut [f64; W]) -> Self {
         let mut gained = Self::ZERO;
         #[cfg(target_arch = "x86_64")]
-        if const { lanes::needs_avx2(N) } {
+        if const { lanes::needs_avx2(W) } {
             use std::arch::x86_64::*;
-            for k in 0..N / 4 {
+            for k in 0..W / 4 {
                 // SAFETY: as in `in_vectors`.
                 unsafe {
                     let old = _mm256_loadu_pd(sums.as_ptr().add(4 * k));
@@ -223,14 +265,14 @@ impl<const N: usize> Column<N> {
 
     /// Adds the products to sums in double precision, where they neither overflow nor underflow.
     #[inline(always)]
-    pub fn add_products(self, other: Self, sums: &mut [f64; N]) {
+    pub fn add_products(self, other: Self, sums: &mut [f64; W]) {
         *sums = array::from_fn(|layer| sums[layer] + f64::from(self.0[layer]) * f64::from(other.0[layer]));
     }
 }
 
 macro_rules! layer_by_layer {
     ($($operator:ident $method:ident $avx2:ident $sse:ident),+) => {$(
-        impl<const N: usize> $operator for Column<N> {
+        impl<const N: usize, const W: usize> $operator for Column<N, W> {
             type Output = Self;
 
             #[inline(always)]
@@ -243,23 +285,23 @@ macro_rules! layer_by_layer {
 }
 layer_by_layer!(Add add _mm256_add_ps _mm_add_ps, Sub sub _mm256_sub_ps _mm_sub_ps, Mul mul _mm256_mul_ps _mm_mul_ps, Div div _mm256_div_ps _mm_div_ps);
 
-impl<const N: usize> Mul<f32> for Column<N> {
+impl<const N: usize, const W: usize> Mul<f32> for Column<N, W> {
     type Output = Self;
 
     #[inline(always)]
     fn mul(self, factor: f32) -> Self {
-        self * Self([factor; N])
+        self * Self([factor; W])
     }
 }
 
-impl<const N: usize> AddAssign for Column<N> {
+impl<const N: usize, const W: usize> AddAssign for Column<N, W> {
     #[inline(always)]
     fn add_assign(&mut self, other: Self) {
         *self = *self + other;
     }
 }
 
-impl<const N: usize> SubAssign for Column<N> {
+impl<const N: usize, const W: usize> SubAssign for Column<N, W> {
     #[inline(always)]
     fn sub_assign(&mut self, other: Self) {
         *self = *self - other;

@@ -13,10 +13,38 @@ use super::{
     Column, TINY,
     lanes::{needs_avx2, uses_avx2},
 };
-use crate::grid::vectorised;
+use crate::grid::{vectorised, written_out};
 
 /// So many ladders fill the lanes, at any width.
 pub(crate) const BATCH: usize = 16;
+
+/// Room for the ladders of some columns that follow each other, with one inflow.
+#[derive(Default)]
+pub(crate) struct Ladders<const N: usize> {
+    pub tied: Vec<Column<N>>,
+    pub below: Vec<Column<N>>,
+    pub inflows: Vec<Column<N>>,
+}
+
+impl<const N: usize> Ladders<N> {
+    /// Makes room for so many, which must then be set. Zeros fill the last batch.
+    pub fn resize(&mut self, columns: usize) {
+        for part in [&mut self.tied, &mut self.below, &mut self.inflows] {
+            part.truncate(columns);
+            part.resize(columns.next_multiple_of(BATCH), Column::ZERO);
+        }
+    }
+
+    /// Turns the inflows into heads.
+    pub fn solve(&mut self) {
+        solve_all(self);
+    }
+
+    /// Turns what is tied into inverse pivots.
+    pub fn invert_pivots(&mut self) {
+        invert_all(self);
+    }
+}
 
 vectorised! {
     /// Solves ladders that are each of this `length`.
@@ -42,6 +70,21 @@ vectorised! {
             substitute_by::<N, 4>(below, inverse_pivots, inflows, heads);
         } else {
             substitute_by::<N, 1>(below, inverse_pivots, inflows, heads);
+        }
+    }
+
+    fn solve_all<const N: usize>(ladders: &mut Ladders<N>) {
+        let given = ladders.tied.as_chunks().0.iter().zip(ladders.below.as_chunks().0);
+        for ((tied, below), inflows) in given.zip(ladders.inflows.as_chunks_mut().0) {
+            solve_batch(tied, below, inflows, |_| ());
+        }
+    }
+
+    fn invert_all<const N: usize>(ladders: &mut Ladders<N>) {
+        if uses_avx2::<N>() {
+            invert_pivots::<N, BATCH>(ladders);
+        } else {
+            invert_pivots::<N, 4>(ladders);
         }
     }
 
@@ -81,11 +124,11 @@ pub(crate) fn heads<const N: usize>(tied: Column<N>, below: Column<N>, inflows: 
 /// last, so `K` ladders take them together.
 #[inline(always)]
 #[allow(unused_assignments, reason = "the last step needs no further ratios")]
-pub(crate) fn substituted<const N: usize, const K: usize>(
-    below: &[Column<N>; K],
-    inverse_pivots: &[Column<N>; K],
-    mut sums: [Column<N>; K],
-) -> [Column<N>; K] {
+pub(crate) fn substituted<const N: usize, const W: usize, const K: usize>(
+    below: &[Column<N, W>; K],
+    inverse_pivots: &[Column<N, W>; K],
+    mut sums: [Column<N, W>; K],
+) -> [Column<N, W>; K] {
     macro_rules! each {
         (|$k:ident| $body:expr) => { each!([0, 1, 2, 3], |$k| $body) };
         ([$($each:literal),*], |$k:ident| $body:expr) => { $(if const { $each < K } { let $k = $each % K; $body; })* };
@@ -135,9 +178,8 @@ fn solve_together<const N: usize, const L: usize>(
     inflows: &mut [Column<N>; L],
     meanwhile: impl Fn(usize),
 ) {
-    let all = std::array::from_fn::<_, L, _>(|lane| lane);
-    let (tied, mut ratios, mut sums) = (across(tied, &all), across(below, &all), across(inflows, &all));
-    let [mut from_above, mut carried] = [Column([-0.0; L]); 2];
+    let (tied, mut ratios, mut sums) = (all_across(tied), all_across(below), all_across(inflows));
+    let [mut from_above, mut carried] = [Column::<L>([-0.0; L]); 2];
     for layer in 0..N {
         meanwhile(layer);
         let (below, sum) = (ratios[layer], sums[layer] + carried);
@@ -150,7 +192,56 @@ fn solve_together<const N: usize, const L: usize>(
     for layer in (1..N).rev() {
         sums[layer - 1] += ratios[layer - 1] * sums[layer];
     }
-    put_back(&sums, inflows, &all);
+    put_all_back(&sums, inflows);
+}
+
+/// [`across`], for columns that follow each other.
+#[inline(always)]
+fn all_across<const N: usize, const L: usize>(columns: &[Column<N>; L]) -> [Column<L>; N] {
+    if const { N == 2 && L == BATCH } {
+        let (mut layers, numbers) = ([Column::ZERO; N], bytemuck::cast_slice::<_, Column<8>>(columns));
+        written_out!([(0, 0), (0, 1), (1, 0), (1, 1)], |(half, layer)| {
+            let lanes = numbers[2 * half].shuffled(numbers[2 * half + 1], |lane| 2 * lane + layer);
+            layers[layer % N].0[8 * half..][..8].copy_from_slice(&lanes.0);
+        });
+        return layers;
+    }
+    across(columns, &std::array::from_fn(|lane| lane))
+}
+
+/// The reverse of [`all_across`].
+#[inline(always)]
+fn put_all_back<const N: usize, const L: usize>(layers: &[Column<L>; N], columns: &mut [Column<N>; L]) {
+    if const { N == 2 && L == BATCH } {
+        let (layers, numbers) = (bytemuck::cast_slice::<_, Column<8>>(layers), bytemuck::cast_slice_mut(columns));
+        written_out!([0_usize, 1, 2, 3], |k| {
+            numbers[k] = layers[k / 2].shuffled(layers[2 + k / 2], |lane| lane % 2 * 8 + k % 2 * 4 + lane / 2);
+        });
+        return;
+    }
+    put_back(layers, columns, &std::array::from_fn(|lane| lane));
+}
+
+/// Turns the conductances to given heads into inverse pivots, and those below into their ratios to the pivots.
+#[inline(always)]
+fn factor<const N: usize, const L: usize>(inverses: &mut [Column<L>; N], ratios: &mut [Column<L>; N]) {
+    let mut from_above = Column::ZERO;
+    for (inverse, ratio) in inverses.iter_mut().zip(ratios) {
+        let (tied, below) = (*inverse + from_above, *ratio);
+        // It is zero for a cell that is absent, or tied to nothing.
+        *inverse = Column([TINY; L]).less_than(tied + below) / (tied + below).nonzero();
+        *ratio = below * *inverse;
+        from_above = tied * *ratio;
+    }
+}
+
+#[inline(always)]
+fn invert_pivots<const N: usize, const L: usize>(Ladders { tied, below, .. }: &mut Ladders<N>) {
+    for (tied, below) in tied.as_chunks_mut::<L>().0.iter_mut().zip(below.as_chunks().0) {
+        let mut inverses = all_across(tied);
+        factor(&mut inverses, &mut all_across(below));
+        put_all_back(&inverses, tied);
+    }
 }
 
 /// At most `L` ladders.
@@ -159,14 +250,7 @@ fn eliminate<const N: usize, const L: usize>(ladders: &mut [Column<N>], length: 
     // Lanes that are left over repeat the last ladder.
     let starts: [usize; L] = std::array::from_fn(|lane| (lane * length).min(ladders.len() - length));
     let (mut inverses, mut ratios) = (across(ladders, &starts), across(&ladders[1..], &starts));
-    let mut from_above = Column::ZERO;
-    for (inverse, ratio) in inverses.iter_mut().zip(&mut ratios) {
-        let (tied, below) = (*inverse + from_above, *ratio);
-        // It is zero for a cell that is absent, or tied to nothing.
-        *inverse = Column([TINY; L]).less_than(tied + below) / (tied + below).nonzero();
-        *ratio = below * *inverse;
-        from_above = tied * *ratio;
-    }
+    factor(&mut inverses, &mut ratios);
     if length == 2 {
         put_back(&inverses, ladders, &starts);
     }

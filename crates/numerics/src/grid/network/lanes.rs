@@ -37,22 +37,22 @@ macro_rules! in_vectors {
         // SAFETY: only a processor with AVX2 is given a width that needs it, all have SSE, and the vectors lie within the columns.
         unsafe {
             use std::arch::x86_64::*;
-            let (mut result, first, second) = (Column::<N>::ZERO, $first, $second);
-            if const { lanes::needs_avx2(N) } {
-                for k in 0..N / 8 {
+            let (mut result, first, second) = (Self::ZERO, $first, $second);
+            if const { lanes::needs_avx2(W) } {
+                for k in 0..W / 8 {
                     let ($a, $b) = (_mm256_loadu_ps(first.0.as_ptr().add(8 * k)), _mm256_loadu_ps(second.0.as_ptr().add(8 * k)));
                     _mm256_storeu_ps(result.0.as_mut_ptr().add(8 * k), $avx2);
                 }
                 return result;
             }
-            if const { N == 2 } {
+            if const { W == 2 } {
                 let $a = _mm_castpd_ps(_mm_set1_pd(first.0.as_ptr().cast::<f64>().read_unaligned()));
                 let $b = _mm_castpd_ps(_mm_set1_pd(second.0.as_ptr().cast::<f64>().read_unaligned()));
                 result.0.as_mut_ptr().cast::<f64>().write_unaligned(_mm_cvtsd_f64(_mm_castps_pd($sse)));
                 return result;
             }
-            if const { N.is_multiple_of(4) && !lanes::needs_avx2(N) } {
-                for k in 0..N / 4 {
+            if const { W.is_multiple_of(4) && !lanes::needs_avx2(W) } {
+                for k in 0..W / 4 {
                     let ($a, $b) = (_mm_loadu_ps(first.0.as_ptr().add(4 * k)), _mm_loadu_ps(second.0.as_ptr().add(4 * k)));
                     _mm_storeu_ps(result.0.as_mut_ptr().add(4 * k), $sse);
                 }

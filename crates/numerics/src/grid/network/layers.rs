@@ -34,6 +34,12 @@ impl Layers {
     /// 1 in these layers, and 0 in the others.
     #[inline(always)]
     pub fn ones<const N: usize>(self) -> Column<N> {
+        self.in_lanes()
+    }
+
+    /// The same for the layers of several columns, one after another.
+    #[inline(always)]
+    pub fn in_lanes<const N: usize, const W: usize>(self) -> Column<N, W> {
         let mut ones = Column::ZERO;
         for (part, byte) in ones.0.chunks_mut(8).zip(self.0.to_le_bytes()) {
             part.copy_from_slice(&BITS[usize::from(byte)][..part.len()]);

@@ -7,7 +7,9 @@
 //! finest level, and eight on the others. Where there is none they have the *void*, a column after the last whose conductances
 //! are all zero. Only the links of the *extra* columns, between the crossings, are listed.
 
+mod bundle;
 mod column;
+mod marks;
 mod ladder;
 mod lanes;
 mod layers;
@@ -17,8 +19,10 @@ mod shallow;
 mod sparse;
 mod stencil;
 
+pub(crate) use bundle::{Bundle, along};
+pub(crate) use marks::Marks;
 pub(crate) use column::{Column, TINY};
-pub(crate) use ladder::{BATCH, heads, solve_batch, solve_ladder, solve_ladders, substitute, substituted};
+pub(crate) use ladder::{BATCH, Ladders, heads, solve_batch, solve_ladder, solve_ladders, substitute, substituted};
 pub(crate) use lanes::{can_run, needs_avx2, uses_avx2};
 pub(crate) use layers::Layers;
 pub(crate) use plan::Band;
@@ -26,7 +30,7 @@ pub use plan::{Place, Plan};
 pub(crate) use reading::Survey;
 pub use reading::{Cell, ReadColumn};
 pub(crate) use shallow::Shallow;
-pub(crate) use sparse::Sparse;
+pub(crate) use sparse::{Sparse, Exceptions};
 pub(crate) use stencil::Stencils;
 
 /// Opposite directions come in pairs. A column holds the edge in the first of each pair, which is called a *way*.

@@ -1,6 +1,6 @@
 //! A column of numbers for each of a level's columns, where only the top layers have any. A steady model's ground is mostly so.
 
-use super::{Column, Layers, fetch_bytes};
+use super::{Bundle, Column, Layers, along, fetch_bytes};
 
 #[derive(Clone)]
 pub(crate) struct Shallow<const N: usize> {
@@ -28,23 +28,34 @@ impl<const N: usize> Shallow<N> {
         let mut bits = [0; N];
         dense.iter().for_each(|column| (0..N).for_each(|layer| bits[layer] |= column.0[layer].to_bits()));
         let needed = bits.iter().rposition(|&bits| bits != 0).map_or(0, |deepest| deepest + 1);
-        let mut shallow = Self::zero(dense.len(), needed.max(depth).max(1));
-        dense.iter().enumerate().for_each(|(i, &column)| shallow.set(i, column));
+        let mut shallow = Self::zero(dense.len(), needed.max(depth));
+        shallow.set_all(0, dense);
         shallow
     }
 
+    /// With only the layers that it needs, which may be none.
+    pub fn shallowest(&self) -> Self {
+        let has_any = |&layer: &usize| self.values.iter().skip(layer).step_by(self.depth).any(|&it| it != 0.0);
+        let depth = (0..self.depth).rfind(has_any).map_or(0, |deepest| deepest + 1);
+        let columns = self.values[..self.values.len() - N].chunks(self.depth.max(1)).flat_map(|column| &column[..depth]);
+        Self { depth, values: columns.copied().chain([0.0; N]).collect() }
+    }
+
+    /// Sets some columns from the `first` on.
     #[inline(always)]
-    pub fn set(&mut self, i: usize, column: Column<N>) {
+    pub fn set_all(&mut self, first: usize, columns: &[Column<N>]) {
+        let values = &mut self.values[first * self.depth..][..columns.len() * self.depth];
         match self.depth {
-            1 => self.values[i] = column.0[0],
-            depth if depth == N => self.values[i * N..][..N].copy_from_slice(&column.0),
-            depth => self.values[i * depth..][..depth].copy_from_slice(&column.0[..depth]),
+            0 => {}
+            depth if depth == N => values.copy_from_slice(bytemuck::cast_slice(columns)),
+            1 => values.iter_mut().zip(columns).for_each(|(value, column)| *value = column.0[0]),
+            depth => values.chunks_mut(depth).zip(columns).for_each(|(it, column)| it.copy_from_slice(&column.0[..depth])),
         }
     }
 
     #[inline(always)]
     pub fn view(&self) -> Shallows<'_, N> {
-        Shallows { depth: self.depth, values: &self.values, ones: Layers(u64::MAX >> (64 - self.depth)).ones() }
+        Shallows { depth: self.depth, values: &self.values, ones: Layers(u64::MAX.unbounded_shr(64 - self.depth as u32)).ones() }
     }
 }
 
@@ -53,6 +64,22 @@ impl<const N: usize> Shallows<'_, N> {
     pub fn get(&self, i: usize) -> Column<N> {
         let first = i * self.depth;
         Column(*self.values[first..first + N].as_array().expect("it has that length")) * self.ones
+    }
+
+    #[inline(always)]
+    pub fn of<const W: usize>(&self, at: Bundle<N, W>) -> Column<N, W> {
+        match self.depth {
+            _ if W == N => at.gather(|i| self.get(i)),
+            0 => Column::ZERO,
+            depth if depth == N => at.get(bytemuck::cast_slice(self.values)),
+            _ => at.gather(|i| self.get(i)),
+        }
+    }
+
+    /// Copies some columns from the `first` on.
+    #[inline(always)]
+    pub fn copy_to(&self, first: usize, columns: &mut [Column<N>]) {
+        along!(columns.len(), |at| at.set(columns, self.of(at.after(first))));
     }
 
     /// Starts to fetch some columns.

@@ -1,7 +1,8 @@
 //! A column of numbers for each of a level's columns, where most are often zero.
 
+use std::ops::Range;
+
 use super::Column;
-use crate::grid::vectorised;
 
 pub(crate) struct Sparse<const N: usize> {
     /// Where each is among the values. The first of those is zero. This is empty while all are.
@@ -15,18 +16,9 @@ impl<const N: usize> Sparse<N> {
         Self { places: Vec::new(), columns, values: vec![Column::ZERO] }
     }
 
-    pub fn of(dense: &[Column<N>]) -> Self {
-        let mut sparse = Self::zero(dense.len());
-        set_all(&mut sparse, dense);
-        sparse
-    }
-
+    #[cfg(test)]
     pub fn len(&self) -> usize {
         self.columns
-    }
-
-    pub fn shrink_to_fit(&mut self) {
-        self.values.shrink_to_fit();
     }
 
     #[inline(always)]
@@ -45,10 +37,15 @@ impl<const N: usize> Sparse<N> {
     }
 }
 
-vectorised! {
-    fn set_all<const N: usize>(sparse: &mut Sparse<N>, dense: &[Column<N>]) {
-        for (i, &value) in dense.iter().enumerate() {
-            sparse.set(i, value);
-        }
+/// The same as a list, for what is only read in order.
+#[derive(Default)]
+pub(crate) struct Exceptions<const N: usize>(pub Vec<(u32, Column<N>)>);
+
+impl<const N: usize> Exceptions<N> {
+    /// Those among some columns, counting from the first of these.
+    #[inline(always)]
+    pub fn among(&self, columns: Range<usize>) -> impl Iterator<Item = (usize, Column<N>)> {
+        let later = &self.0[self.0.partition_point(|it| (it.0 as usize) < columns.start)..];
+        later.iter().map(move |&(i, value)| (i as usize - columns.start, value)).take_while(move |it| it.0 < columns.end - columns.start)
     }
 }

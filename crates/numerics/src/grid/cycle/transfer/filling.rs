@@ -1,6 +1,6 @@
 //! From the weights that set-up has found to squares.
 
-use super::{AHEAD, Listed, Square, Transfer, WHOLE};
+use super::{AHEAD, Listed, Strip, Transfer, WHOLE};
 use crate::grid::{
     Shape,
     coarsening::Coarsening,
@@ -8,23 +8,45 @@ use crate::grid::{
     vectorised,
 };
 
+/// A square as it is filled.
+#[derive(Clone, Copy)]
+struct Square<const N: usize> {
+    fine: [u32; 4],
+    weights: [Column<N>; 4],
+    present: Layers,
+}
+
 impl<const N: usize> Transfer<N> {
     /// `present` are the cells of the `fine` level that are linked to any other.
     pub fn new(fine: &Plan, present: &[Layers], coarsening: &Coarsening<N>, shape: &Shape) -> Self {
         let (coarse, bands) = (coarsening.plan.places.len(), coarsening.plan.bands.len());
-        let mut transfer = Self {
-            squares: Vec::with_capacity(coarse + 4 * bands),
-            weights: Vec::with_capacity(coarse + 4 * bands),
-            listed: Vec::new(),
-            starts: vec![[0; 2]],
-            fine: fine.places.len(),
-            coarse,
-        };
+        let weights = [(); 4].map(|()| Vec::with_capacity(coarse + 4 * bands));
+        let mut transfer = Self { weights, starts: vec![[0; 2]], fine: fine.places.len(), coarse, ..Self::default() };
         fill(&mut transfer, fine, present, coarsening, shape);
-        transfer.squares.shrink_to_fit();
-        transfer.weights.shrink_to_fit();
+        transfer.present.resize(transfer.weights[0].len() * N / 8 + 8, 0);
+        transfer.strips.shrink_to_fit();
+        transfer.weights.iter_mut().for_each(Vec::shrink_to_fit);
+        transfer.present.shrink_to_fit();
         transfer.listed.shrink_to_fit();
         transfer
+    }
+
+    /// To the last part.
+    #[inline(always)]
+    fn push(&mut self, square: &Square<N>, coarse: [[u32; 2]; 2]) {
+        let (first, fine) = (self.weights[0].len(), square.fine);
+        self.weights.iter_mut().zip(square.weights).for_each(|(weights, pair)| weights.push(pair));
+        if self.present.len() < first * N / 8 + 8 {
+            self.present.resize(2 * self.present.len() + 64, 0);
+        }
+        let bytes = self.present[first * N / 8..].first_chunk_mut().expect("there is room");
+        *bytes = (u64::from_le_bytes(*bytes) | square.present.0 << (first * N % 8)).to_le_bytes();
+        let new = Strip { first: first as u32, length: 1, fine, coarse };
+        let is_whole = !fine.contains(&(self.fine as u32)) & !coarse.as_flattened().contains(&(self.coarse as u32));
+        match self.strips[self.starts[self.starts.len() - 1][0] as usize..].last_mut() {
+            Some(last) if is_whole && last.part(last.length as usize..last.length as usize + 1) == new => last.length += 1,
+            _ => self.strips.push(new),
+        }
     }
 }
 
@@ -38,20 +60,31 @@ fn root_of<const N: usize>(sum: Column<N>) -> Column<N> {
 vectorised! {
     fn fill<const N: usize>(p: &mut Transfer<N>, fine: &Plan, present: &[Layers], coarsening: &Coarsening<N>, shape: &Shape) {
         let (level, within, [down, across]) = (fine.spacing.ilog2(), fine.spacing - 1, shape.reach());
-        let empty = Square { fine: [p.fine as u32; 4], coarse: [p.coarse as u32; 4], present: Layers(0) };
-        let mut row = vec![(empty, [Column::<N>::ZERO; 4]); ((across.end() - across.start()) >> (level + 1)) as usize + 1];
-        let (mut listed, places) = ([Vec::new(), Vec::new()], &coarsening.plan.places[..]);
+        let empty = Square { fine: [p.fine as u32; 4], weights: [Column::<N>::ZERO; 4], present: Layers(0) };
+        let number = |x: u32| ((x - across.start()) >> (level + 1)) as usize;
+        let (mut row, mut listed, places) = (vec![empty; number(*across.end()) + 1], [Vec::new(), Vec::new()], &coarsening.plan.places[..]);
         let is_corner = |&i: &u32| (places[i as usize][0] | places[i as usize][1]) & (2 * within + 1) == 0;
+        let corners_of = |band: usize| {
+            let mut corners = vec![places.len() as u32; number(*across.end()) + 2];
+            let all = coarsening.plan.band(band).all();
+            (all.start as u32..all.end as u32).filter(is_corner).for_each(|i| corners[number(places[i as usize][1])] = i);
+            corners
+        };
+        let mut lower = corners_of(0);
         for (band, top) in (0..coarsening.plan.bands.len()).zip(down.step_by(2 << level)) {
+            let upper = std::mem::replace(&mut lower, corners_of(band + 1));
             let columns = fine.band(2 * band).all().start..fine.band(2 * band + 1).all().end;
             for (i, &place @ [y, x]) in columns.clone().zip(&fine.places[columns]) {
                 let (parents, weights) = coarsening.p.entries(i);
                 coarsening.p.fetch(i & !63, 8 * AHEAD + (i & 63));
-                let (square, pairs) = &mut row[((x - across.start()) >> (level + 1)) as usize];
+                let square = &mut row[number(x)];
                 let k = (2 * (y >> level & 1) + (x >> level & 1)) as usize;
+                if (y | x) & within == 0 {
+                    square.fine[k] = i as u32;
+                }
                 let is_regular = (y | x) & within == 0 && parents.iter().all(is_corner);
                 if is_regular && k == 0 {
-                    (square.fine[0], square.coarse[0], square.present) = (i as u32, parents[0], present[i]);
+                    square.present = present[i];
                     continue;
                 }
                 let [mut sum, mut so_far, mut given] = [Column::ZERO; 3];
@@ -65,27 +98,27 @@ vectorised! {
                     given += fraction;
                     if is_regular {
                         let corner = 2 * usize::from(places[coarse as usize][0] > y) + usize::from(places[coarse as usize][1] > x);
-                        (square.coarse[corner], fractions[corner]) = (coarse, fraction);
+                        fractions[corner] = fraction;
                     } else {
                         listed[usize::from(shape.owns(place))].push(Listed { fine: i as u32, coarse, pair: fraction.paired(root) });
                     }
                 }
                 if is_regular {
-                    (square.fine[k], pairs[k - 1]) = (i as u32, fractions[k].paired(root));
+                    square.weights[k - 1] = fractions[k].paired(root);
                 }
                 if is_regular && k == 3 {
-                    pairs[3] = fractions[1].paired(fractions[2]);
+                    square.weights[3] = fractions[1].paired(fractions[2]);
                 }
             }
             for (is_own, listed) in [false, true].into_iter().zip(&mut listed) {
-                for ((square, pairs), x) in row.iter_mut().zip(across.clone().step_by(2 << level)) {
+                for ((k, square), x) in row.iter_mut().enumerate().zip(across.clone().step_by(2 << level)) {
                     if square.fine != empty.fine && shape.owns([top, x]) == is_own {
-                        p.weights.push(std::mem::replace(pairs, [Column::ZERO; 4]));
-                        p.squares.push(std::mem::replace(square, empty));
+                        p.push(square, [[upper[k], upper[k + 1]], [lower[k], lower[k + 1]]]);
+                        *square = empty;
                     }
                 }
                 p.listed.append(listed);
-                p.starts.push([p.squares.len() as u32, p.listed.len() as u32]);
+                p.starts.push([p.strips.len() as u32, p.listed.len() as u32]);
             }
         }
     }

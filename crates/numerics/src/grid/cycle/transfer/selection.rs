@@ -1,161 +1,155 @@
-//! Work on a few of the weights, for what changes between cycles.
+//! Work on some of the weights, for what changes between cycles.
 
 use std::ops::Range;
 
-use super::{AHEAD, Transfer, WHOLE, shares};
+use super::{Listed, Strip, Transfer, WHOLE, restrict};
 use crate::grid::{
-    network::{Column, Sparse, fetch},
-    vectorised, written_out,
+    network::{Column, Exceptions, Marks, along},
+    vectorised,
 };
 
-/// Some squares and some listed weights, of the overlap and of the tile.
+/// Some pieces of strips and some listed weights, of the overlap or of the tile.
 #[derive(Default)]
-pub(crate) struct Selection([[Vec<u32>; 2]; 2]);
+pub(crate) struct Selection {
+    strips: Vec<Strip>,
+    listed: Vec<u32>,
+}
 
-/// Some coarse columns, and all that leads to them.
-pub(crate) struct Reach {
-    pub columns: Vec<usize>,
-    /// Where each coarse column is among those, counting from 1. It is 0 for the others, and for the void.
-    pub numbers: Vec<u32>,
-    pub selection: Selection,
+impl Strip {
+    /// Its pieces that have a marked column, or else a marked corner, and a few squares more.
+    #[inline(always)]
+    fn pieces<'a>(&'a self, marks: &Marks, is_fine: bool, room: &'a mut Vec<u8>) -> impl Iterator<Item = Self> + use<'a> {
+        let (count, marks) = (self.length as usize, &marks.0[..]);
+        room.clear();
+        if is_fine {
+            let [a, b, c, d] = self.fine.map(|i| &marks[i as usize..][..count]);
+            room.extend((0..count).map(|k| a[k] | b[k] | c[k] | d[k]));
+        } else {
+            let colour = |k: usize, count: usize| [0, 1].map(|edge| &marks[self.corner(edge, k)..][..count]);
+            let ([a, b], [c, d], [e, f]) = (colour(0, count / 2), colour(1, count / 2), colour(2, count / 2));
+            room.resize(count, 0);
+            for (k, two) in room.as_chunks_mut().0.iter_mut().enumerate() {
+                *two = [a[k] | b[k] | c[k] | d[k], c[k] | d[k] | e[k] | f[k]];
+            }
+            room[count - 1] = [0, 1].iter().flat_map(|&edge| self.corners(edge, count - 1)).fold(0, |any, i| any | marks[i]);
+        }
+        Marks::roughly(room).map(|squares| self.part(squares))
+    }
 }
 
 impl<const N: usize> Transfer<N> {
-    /// What has a fine column, or else a coarse one, whose number is not 0. The void has a number too.
-    pub fn select(&self, numbers: &[u32], is_fine: bool) -> Selection {
-        let mut selection = Selection::default();
-        for (side, [of_squares, of_listed]) in selection.0.iter_mut().enumerate() {
-            let parts = || (side..2 * self.bands()).step_by(2).map(|part| self.spans(part..part + 1));
-            *of_squares = sifted(parts().map(|[squares, _]| squares), |k| {
-                let columns = if is_fine { &self.squares[k].fine } else { &self.squares[k].coarse };
-                fetch(&self.squares, k + AHEAD);
-                columns.iter().fold(0, |any, &i| any | numbers[i as usize]) != 0
-            });
-            *of_listed = sifted(parts().map(|[_, listed]| listed), |k| {
-                numbers[if is_fine { self.listed[k].fine } else { self.listed[k].coarse } as usize] != 0
-            });
-        }
-        selection
-    }
-
-    /// The parents of the fine columns whose numbers are not 0.
-    pub fn reach(&self, of_fine: &[u32]) -> Reach {
-        let mut numbers = vec![0; self.coarse + 1];
-        for [squares, listed] in self.select(of_fine, true).0 {
-            for &k in &squares {
-                self.squares[k as usize].coarse.iter().for_each(|&i| numbers[i as usize] = 1);
+    /// What has a fine column that is marked, or else a coarse one: in the overlap, and in the tile.
+    pub fn select(&self, marks: &Marks, is_fine: bool) -> [Selection; 2] {
+        let (mut selections, mut room) = (<[Selection; 2]>::default(), Vec::new());
+        for part in 0..2 * self.bands() {
+            let (selection, [strips, listed]) = (&mut selections[part % 2], self.spans(part..part + 1));
+            self.strips[strips].iter().for_each(|strip| selection.strips.extend(strip.pieces(marks, is_fine, &mut room)));
+            // With no branch, since the fronts of switches follow no pattern.
+            let mut count = selection.listed.len();
+            selection.listed.resize(count + listed.len(), 0);
+            for (k, entry) in listed.clone().zip(&self.listed[listed]) {
+                selection.listed[count] = k as u32;
+                count += usize::from(marks.0[if is_fine { entry.fine } else { entry.coarse } as usize]);
             }
-            listed.iter().for_each(|&k| numbers[self.listed[k as usize].coarse as usize] = 1);
+            selection.listed.truncate(count);
         }
-        numbers[self.coarse] = 0;
-        let columns = Vec::from_iter(
-            sifted(std::iter::once(0..self.coarse), |i| numbers[i] != 0).into_iter().map(|i| i as usize),
-        );
-        (1..).zip(&columns).for_each(|(number, &i)| numbers[i] = number);
-        Reach { selection: self.select(&numbers, false), columns, numbers }
+        selections
     }
 
     /// The fine columns, in the order in which [`restrict_some`](Self::restrict_some) asks for them.
     pub fn columns_of<'a>(&'a self, selection: &'a Selection) -> impl Iterator<Item = u32> {
-        selection.0.iter().flat_map(|[squares, listed]| {
-            let of_squares = squares.iter().flat_map(|&k| self.squares[k as usize].fine);
-            of_squares.chain(listed.iter().map(|&k| self.listed[k as usize].fine))
-        })
+        let of_strips = selection.strips.iter().flat_map(|strip| strip.fine.map(|i| i..i + strip.length)).flatten();
+        of_strips.filter(|&i| i as usize != self.fine).chain(selection.listed.iter().map(|&k| self.listed[k as usize].fine))
     }
 
-    /// Hands over what a selection gives to coarse columns, with 1 if that comes from the tile and 0 if from the overlap. Either
-    /// level's void may come too.
+    /// Adds what a selection gives to `Pᵀ` of a vector. `read` sets some of that vector's columns, given the first of them.
     #[inline(always)]
-    pub fn restrict_some(
-        &self,
-        selection: &Selection,
-        mut fine: impl FnMut(usize) -> Column<N>,
-        mut give: impl FnMut(usize, usize, Column<N>),
-    ) {
-        for (part, [squares, listed]) in std::hint::black_box(&selection.0[..]).iter().enumerate() {
-            for (at, &k) in squares.iter().enumerate() {
-                let (square, ahead) = (&self.squares[k as usize], *squares.get(at + 16).unwrap_or(&k) as usize);
-                fetch(&self.squares, ahead);
-                fetch(&self.weights, ahead);
-                let [a, b, c, d] = square.fine.map(|i| i as usize);
-                let shares = shares(square, &self.weights[k as usize], [fine(a), fine(b), fine(c), fine(d)]);
-                written_out!([0, 1, 2, 3], |k| give(square.coarse[k] as usize, part, shares[k]));
+    pub fn restrict_some(&self, selection: &Selection, mut read: impl FnMut(usize, &mut [Column<N>]), coarse: &mut [Column<N>]) {
+        let mut room = Vec::new();
+        for strip in &selection.strips {
+            room.resize(room.len().max(4 * strip.length as usize), Column::ZERO);
+            for (&first, room) in std::hint::black_box(&strip.fine[..]).iter().zip(room.chunks_mut(strip.length as usize)) {
+                if first as usize == self.fine { room[0] = Column::ZERO } else { read(first as usize, room) }
             }
-            for entry in listed.iter().map(|&k| &self.listed[k as usize]) {
-                give(entry.coarse as usize, part, entry.weight() * fine(entry.fine as usize));
-            }
+            restrict(self, &[Strip { fine: [0, 1, 2, 3].map(|k| k * strip.length), ..*strip }], &[], &room, 0, coarse);
+        }
+        for entry in selection.listed.iter().map(|&k| &self.listed[k as usize]) {
+            let mut fine = [Column::ZERO];
+            read(entry.fine as usize, &mut fine);
+            coarse[entry.coarse as usize] += entry.weight() * fine[0];
         }
     }
 
-    /// What each root lacks of a whole, unless it is 0. It must be asked for before any is scaled.
-    pub fn shortfalls(&self) -> Sparse<N> {
-        shortfalls(self)
+    /// The sum of each column's weights, where that is neither 0 nor 1. It must be asked for before any is scaled.
+    pub fn sums(&self) -> Exceptions<N> {
+        sums(self)
     }
 
-    /// Multiplies the first weights of some fine columns. `numbers` say where their `scales` are, counting from 1.
-    pub fn scale(&mut self, selection: &Selection, shortfalls: &Sparse<N>, numbers: &[u32], scales: &[Column<N>]) {
-        scale(self, selection, shortfalls, numbers, scales);
+    /// Sets the sums of the marked columns' weights in a coarse band, and of some others', and marks their parents. The `sums` are for
+    /// all its fine `columns`. Those that `stay` on the coarser level keep their weight of 1.
+    pub fn set_sums(&mut self, band: usize, (columns, sums): (Range<usize>, &[Column<N>]), stay: &[bool], marks: &Marks, parents: &mut Marks) {
+        set_sums(self, band, (columns.start, &sums[..columns.len()]), stay, marks, parents);
     }
-}
-
-/// The numbers in some spans that pass a test. It has no branch, since the fronts of switches follow no pattern.
-#[inline(always)]
-fn sifted(spans: impl Iterator<Item = Range<usize>> + Clone, test: impl Fn(usize) -> bool) -> Vec<u32> {
-    let (mut passed, mut count) = (vec![0; spans.clone().map(|span| span.len()).sum()], 0);
-    for span in spans {
-        for k in span {
-            passed[count] = k as u32;
-            count += usize::from(test(k));
-        }
-    }
-    passed.truncate(count);
-    passed.shrink_to_fit();
-    passed
-}
-
-#[inline(always)]
-fn shortfall<const N: usize>(pair: Column<N>) -> Column<N> {
-    let [_, root] = pair.unpaired();
-    (Column([WHOLE; N]) - root) * Column::ZERO.less_than(root)
 }
 
 /// A root that is not 0 never becomes so. A tiny one is rounded up, so that the parents are given too much ground and not too little.
 #[inline(always)]
-fn scaled<const N: usize>(pair: Column<N>, shortfall: Column<N>, scale: Column<N>) -> Column<N> {
-    let ([fraction, old], root) = (pair.unpaired(), (Column([WHOLE; N]) - shortfall) * scale.sqrt());
-    let root = (root + (Column([0.5; N]) - root * 0.03).max(Column::ZERO)).rounded().max(Column::ONE);
+fn with_sum<const N: usize, const W: usize>(pair: Column<N, W>, sum: Column<N, W>) -> Column<N, W> {
+    let ([fraction, old], root) = (pair.unpaired(), sum.sqrt() * WHOLE);
+    let root = (root + (Column::all(0.5) - root * 0.03).max(Column::ZERO)).rounded().max(Column::ONE);
     fraction.paired(root * Column::ZERO.less_than(old))
 }
 
+/// Whether any root is neither 0 nor whole.
+#[inline(always)]
+fn falls_short<const N: usize, const W: usize>(pair: Column<N, W>) -> bool {
+    let [_, root] = pair.unpaired();
+    Column::ZERO.falls_below(root * (Column::all(WHOLE) - root))
+}
+
 vectorised! {
-    fn shortfalls<const N: usize>(p: &Transfer<N>) -> Sparse<N> {
-        let mut shortfalls = Sparse::zero(p.fine);
-        for (square, pairs) in p.squares.iter().zip(&p.weights) {
-            written_out!([1, 2, 3], |k| shortfalls.set(square.fine[k] as usize, shortfall(pairs[k - 1])));
+    fn sums<const N: usize>(p: &Transfer<N>) -> Exceptions<N> {
+        let mut sums = Vec::new();
+        for (strip, k) in p.strips.iter().flat_map(|strip| (0..3).map(move |k| (strip, k))) {
+            let (pairs, mut has_any) = (&p.weights[k][strip.squares()], false);
+            along!(pairs.len(), |at| has_any |= falls_short(at.get(pairs)));
+            for (i, &pair) in (strip.fine[k + 1]..).zip(if has_any { pairs } else { &[] }) {
+                sums.extend(falls_short(pair).then_some((i, pair)));
+            }
         }
-        for entries in p.listed.chunk_by(|a, b| a.fine == b.fine) {
-            shortfalls.set(entries[0].fine as usize, shortfall(entries[0].pair));
+        for &Listed { fine, pair, .. } in p.listed.chunk_by(|a, b| a.fine == b.fine).map(|entries| &entries[0]) {
+            sums.extend(falls_short(pair).then_some((fine, pair)));
         }
-        shortfalls.shrink_to_fit();
-        shortfalls
+        for (_, pair) in &mut sums {
+            let root = pair.unpaired()[1] * WHOLE.recip();
+            *pair = root * root;
+        }
+        sums.sort_by_key(|it| it.0);
+        sums.shrink_to_fit();
+        Exceptions(sums)
     }
 
-    fn scale<const N: usize>(p: &mut Transfer<N>, selection: &Selection, shortfalls: &Sparse<N>, numbers: &[u32], scales: &[Column<N>]) {
-        for [squares, listed] in std::hint::black_box(&selection.0[..]) {
-            for (at, &k) in squares.iter().enumerate() {
-                fetch(&p.weights, *squares.get(at + 24).unwrap_or(&k) as usize);
-                for (&i, pair) in p.squares[k as usize].fine[1..].iter().zip(&mut p.weights[k as usize]) {
-                    if let Some(at) = numbers[i as usize].checked_sub(1) {
-                        *pair = scaled(*pair, shortfalls.get(i as usize), scales[at as usize]);
-                    }
+    fn set_sums<const N: usize>(p: &mut Transfer<N>, band: usize, sums: (usize, &[Column<N>]), stay: &[bool], marks: &Marks, parents: &mut Marks) {
+        let ([strips, listed], (first, sums), mut room) = (p.spans(2 * band..2 * band + 2), sums, Vec::new());
+        for strip in &p.strips[strips] {
+            for piece in strip.pieces(marks, true, &mut room) {
+                let count = piece.length as usize;
+                for (&i, pairs) in piece.fine[1..].iter().zip(&mut p.weights).filter(|it| *it.0 as usize != p.fine) {
+                    let (pairs, sums) = (&mut pairs[piece.squares()], &sums[i as usize - first..][..count]);
+                    along!(count, |at| at.set(pairs, with_sum(at.get(pairs), at.get(sums))));
                 }
-            }
-            for &k in listed {
-                let entry = &mut p.listed[k as usize];
-                if let Some(at) = numbers[entry.fine as usize].checked_sub(1) {
-                    entry.pair = scaled(entry.pair, shortfalls.get(entry.fine as usize), scales[at as usize]);
+                for [early, late] in piece.coarse {
+                    parents.0[early as usize..][..count / 2 + 1].fill(1);
+                    parents.0[late as usize..][..count.div_ceil(2)].fill(1);
                 }
             }
         }
+        for entry in p.listed[listed].iter_mut().filter(|entry| marks.0[entry.fine as usize] != 0) {
+            if !stay[entry.fine as usize] {
+                entry.pair = with_sum(entry.pair, sums[entry.fine as usize - first]);
+            }
+            parents.0[entry.coarse as usize] = 1;
+        }
+        parents.0[p.coarse] = 0;
     }
 }
