@@ -14,7 +14,7 @@ use super::{
 use crate::grid::{
     Shape,
     network::{
-        BATCH, Band, Column, Layers, Network, Place, Plan, Sparse, Stencils, compass::*, solve_ladder, solve_ladders,
+        BATCH, Band, Column, Layers, Link, Network, Place, Plan, Sparse, Stencils, compass::*, solve_ladder, solve_ladders,
     },
     vectorised, written_out,
 };
@@ -28,7 +28,7 @@ pub(crate) struct Coarsening<const N: usize> {
     /// For each coarse column, its number on the fine level.
     pub kept: Vec<u32>,
     /// Of each fine column, and of the void.
-    pub(super) status: Vec<Status>,
+    pub status: Vec<Status>,
 }
 
 /// Which columns stay, besides those at the squares' corners.
@@ -41,7 +41,7 @@ pub(crate) enum Keep<'a> {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Status {
+pub(crate) enum Status {
     Undecided,
     /// Its parents come row by row.
     Regular,
@@ -65,6 +65,7 @@ struct Chooser<'a, const N: usize> {
     /// Room for any number of parents.
     parents: Vec<Parent<N>>,
     ladder: Vec<Column<N>>,
+    onward: Vec<(usize, Column<N>)>,
 }
 
 /// Regular columns with `P` parents, which wait to be solved together. None of them depends on another.
@@ -89,6 +90,7 @@ pub(crate) fn coarsen<const N: usize>(a: &Network<N>, present: &[Layers], shape:
         deficits: Sparse::zero(a.len()),
         parents: Vec::new(),
         ladder: Vec::new(),
+        onward: Vec::new(),
         a,
         present,
         side,
@@ -206,7 +208,8 @@ impl<const N: usize> Chooser<'_, N> {
         if may_stay && (weights.is_adrift(self.present[i]) || weights.drags(&self.a.below)) {
             self.keep(i);
         } else {
-            self.p.set_row(i, weights.parents.as_ref().iter().map(|parent| (parent.column, parent.weight)));
+            let is_used = |parent: &&Parent<N>| status == Status::Regular || Column::ZERO.falls_below(parent.weight);
+            self.p.set_row(i, weights.parents.as_ref().iter().filter(is_used).map(|parent| (parent.column, parent.weight)));
             self.deficits.set(i, weights.deficit);
             self.status[i] = status;
         }
@@ -224,10 +227,12 @@ impl<const N: usize> Chooser<'_, N> {
     ) -> bool {
         let ends = if is_level { [WEST, EAST] } else { [NORTH, SOUTH] };
         let [first, last] = [a.beside(i)[ends[0]] as usize, a.beside(i)[ends[1]] as usize];
-        if first.max(last) == self.a.len() || a.has_listed_links(i) {
+        let (axis, places) = (usize::from(!is_level), &self.a.plan.places);
+        let is_on_line = |link: &Link| places[link.to as usize][axis] == places[i][axis];
+        if first.max(last) == self.a.len() || a.listed(i).iter().any(is_on_line) {
             return false;
         }
-        let (mut to_first, mut to_last) = (a.towards(i, ends[0]), a.towards(i, ends[1]));
+        let (mut to_first, mut to_last, mut sideways) = (a.towards(i, ends[0]), a.towards(i, ends[1]), a.sideways(i));
         // On the finest level no neighbour of a neighbour is on the same line.
         if D == EIGHT && !is_on_ring {
             // For each flank: the way across, and the slanting ways back and on.
@@ -242,11 +247,21 @@ impl<const N: usize> Chooser<'_, N> {
                 to_first += part * before + standing_in(a.towards(i, back), off_first) * off_first;
                 to_last += part * after + standing_in(a.towards(i, on), off_last) * off_last;
             });
+            for link in a.listed(i) {
+                let [mut before, mut after] = [Column::ZERO; 2];
+                for onward in a.listed(link.to as usize) {
+                    before += self.a.edges[onward.edge as usize] * f32::from(onward.to as usize == first);
+                    after += self.a.edges[onward.edge as usize] * f32::from(onward.to as usize == last);
+                }
+                let part = standing_in(self.a.edges[link.edge as usize], before + after);
+                (to_first, to_last) = (to_first + part * before, to_last + part * after);
+                sideways += self.a.edges[link.edge as usize];
+            }
         }
         let parents = [Parent::new(first, to_first), Parent::new(last, to_last)];
         let [ground, below] = if is_on_ring { [Column::ZERO; 2] } else { [a.ground[i], a.below[i]] };
         let mut weights = Weights::new(parents, ground, below);
-        weights.link(a.sideways(i));
+        weights.link(sideways);
         weights.add_ladder(&mut batch.ladders);
         batch.weights.push(weights);
         batch.columns.push((i, is_on_ring));
@@ -256,7 +271,7 @@ impl<const N: usize> Chooser<'_, N> {
     /// The same for one in the middle of a square.
     #[inline(always)]
     fn gather_in_middle<const D: usize>(&self, batch: &mut Batch<N, 4>, a: Stencils<N, D>, i: usize) -> bool {
-        if a.has_listed_links(i) || a.beside(i)[..FOUR].iter().any(|&k| self.status[k as usize] != Status::Regular) {
+        if !a.listed(i).is_empty() || a.beside(i)[..FOUR].iter().any(|&k| self.status[k as usize] != Status::Regular) {
             return false;
         }
         let mut weights = Weights::new([Parent::new(0, Column([-0.0; N])); 4], a.ground[i], a.below[i]);
@@ -280,8 +295,8 @@ impl<const N: usize> Chooser<'_, N> {
     }
 
     #[inline(always)]
-    fn gather(&self, i: usize, weights: &mut Weights<N, Vec<Parent<N>>>, is_usable: impl Fn(usize) -> bool) {
-        let Self { a, status, p, deficits, .. } = self;
+    fn gather(&mut self, i: usize, weights: &mut Weights<N, Vec<Parent<N>>>, is_usable: impl Fn(usize) -> bool) {
+        let Self { a, status, p, deficits, onward, .. } = self;
         let is_parent = |j: usize| status[j] == Status::Coarse && is_usable(j);
         for (k, conductance) in a.links(i) {
             weights.link(conductance);
@@ -293,12 +308,16 @@ impl<const N: usize> Chooser<'_, N> {
                 }
                 weights.ground(conductance * deficits.get(k));
             } else if !a.is_finest() {
-                let mut onward = Column::ZERO;
-                for (_, conductance) in a.links(k).filter(|&(j, _)| is_parent(j)) {
-                    onward += conductance;
+                let mut sum = Column::ZERO;
+                onward.clear();
+                for (j, edge) in a.edges_of(k) {
+                    if is_parent(j) {
+                        sum += a.edges[edge];
+                        onward.push((j, a.edges[edge]));
+                    }
                 }
-                let part = standing_in(conductance, onward);
-                for (j, conductance) in a.links(k).filter(|&(j, _)| is_parent(j)) {
+                let part = standing_in(conductance, sum);
+                for &(j, conductance) in &*onward {
                     weights.pull(j, part * conductance);
                 }
             }

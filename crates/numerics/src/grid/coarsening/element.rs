@@ -72,6 +72,16 @@ impl<'a, const N: usize> Element<'a, N> {
         below: Column<N>,
     ) {
         let (sum, half) = (Column::ONE - deficit, below * 0.5);
+        // Most of the work is for the links between a column's cells, and on real ground it often has only one.
+        if !Column::ZERO.falls_below(below) {
+            for (a, &weight) in weights.iter().enumerate().filter(|_| Column::ZERO.falls_below(ground)) {
+                self.ground[a] += weight * (ground * sum);
+                for (b, &other) in weights[..a].iter().enumerate() {
+                    self.pairs[pair(a, b)] -= ground * weight * other;
+                }
+            }
+            return;
+        }
         let drained = below * (deficit.raised(1) - deficit);
         for (a, &upper_a) in weights.iter().enumerate() {
             let lower_a = upper_a.raised(1);

@@ -19,6 +19,12 @@ const NONE: u32 = u32::MAX;
 const SLANTS: [[usize; 2]; FOUR] =
     [[NORTH_EAST, SOUTH_EAST], [NORTH_WEST, SOUTH_WEST], [SOUTH_WEST, SOUTH_EAST], [NORTH_WEST, NORTH_EAST]];
 
+/// For a side that stands upright and one that lies level, the flank on which each direction leads, unless it is along the side.
+const FLANKS: [[Option<usize>; EIGHT]; 2] = [
+    [Some(EAST), Some(WEST), None, None, Some(EAST), Some(WEST), Some(WEST), Some(EAST)],
+    [None, None, Some(SOUTH), Some(NORTH), Some(SOUTH), Some(NORTH), Some(SOUTH), Some(NORTH)],
+];
+
 /// Whatever the elements are added to.
 pub(super) trait Sum<const N: usize> {
     fn add_upright(&mut self, i: usize, ground: Column<N>, below: Column<N>);
@@ -42,6 +48,8 @@ struct Elements<'a, const N: usize> {
     present: &'a [Layers],
     room: Vec<Column<N>>,
     parents: Vec<u32>,
+    /// Where each coarse column is among those, if it is.
+    numbers: Vec<u32>,
     /// The links that the next column adds.
     links: Vec<(usize, Column<N>)>,
 }
@@ -98,22 +106,32 @@ vectorised! {
             let is_regular = |direction: usize| status[stencils.beside(i)[direction] as usize] == Status::Regular;
             let is_void = |direction: usize| stencils.beside(i)[direction] as usize == a.len();
             let (is_level, is_upright) = (row & within == 0, column & within == 0);
-            let is_among_regulars = || (0..D).all(|it| is_regular(it) || is_void(it)) && !stencils.has_listed_links(i);
+            let is_among_regulars = || (0..D).all(|it| is_regular(it) || is_void(it)) && stencils.listed(i).is_empty();
             let is_flanked = |flank: usize| is_regular(flank) || is_void(flank) && (D == FOUR || SLANTS[flank].into_iter().all(is_void));
             let flanks = if is_level { [NORTH, SOUTH] } else { [WEST, EAST] };
             match status[i] {
                 Status::Regular if !is_level && !is_upright => elements.add_middle(whole, stencils, i),
-                Status::Regular if is_flanked(flanks[0]) && is_flanked(flanks[1]) => elements.add_side(whole, stencils, i, is_level),
-                Status::Coarse if is_level && is_upright && is_among_regulars() => elements.add_corner(whole, stencils, i),
+                Status::Regular if is_flanked(flanks[0]) && is_flanked(flanks[1]) && stencils.listed(i).is_empty() => {
+                    elements.add_side(whole, stencils, i, is_level);
+                }
+                Status::Coarse if is_level && is_upright && is_among_regulars() => elements.add_kept(whole, stencils, i),
                 status => {
-                    // A regular square's middle has added the slanting links between its sides.
-                    let axis = usize::from(!is_level);
-                    let is_left = |&(j, _): &(usize, Column<N>)| {
-                        let towards = a.plan.places[j][axis].cmp(&a.plan.places[i][axis]);
-                        status != Status::Regular || towards.is_eq() || !is_regular(flanks[usize::from(towards.is_gt())])
-                    };
-                    elements.take_links(i, a.links(i).filter(is_left));
-                    add_any_column(whole, elements, i, [a.ground[i], a.below[i]]);
+                    elements.links.clear();
+                    written_out!([0, 1, 2, 3, 4, 5, 6, 7], |direction| if direction < D {
+                        // A regular square's middle has added all the links of its sides that lie within it.
+                        let flank = FLANKS[usize::from(is_level)][direction];
+                        if !is_void(direction) && !(status == Status::Regular && flank.is_some_and(is_regular)) {
+                            elements.take_link(i, stencils.beside(i)[direction] as usize, stencils.towards(i, direction));
+                        }
+                    });
+                    for link in stencils.listed(i) {
+                        elements.take_link(i, link.to as usize, a.edges[link.edge as usize]);
+                    }
+                    if status == Status::Coarse && elements.links.is_empty() {
+                        elements.add_kept(whole, stencils, i);
+                    } else {
+                        add_any_column(whole, elements, i, [a.ground[i], a.below[i]]);
+                    }
                 }
             }
         }
@@ -121,26 +139,48 @@ vectorised! {
 
     /// Leaves the element in the room.
     fn sum_element<const N: usize>(elements: &mut Elements<N>, i: usize, upright: [Column<N>; 2]) {
-        let Elements { coarsening: Coarsening { p, deficits, .. }, present, room, parents, links } = elements;
+        let Elements { coarsening: Coarsening { p, deficits, .. }, present, room, parents, numbers, links } = elements;
         let (own, weights) = p.entries(i);
+        parents.clear();
+        for (k, &parent) in (0..).zip(own) {
+            numbers[parent as usize] = k;
+            parents.push(parent);
+        }
         // A link's other end may have parents that this column has not.
-        own.clone_into(parents);
-        for &parent in links.iter().flat_map(|&(j, _)| p.entries(j).0) {
-            if !parents.contains(&parent) {
-                parents.push(parent);
+        for &(j, _) in &*links {
+            for &parent in p.entries(j).0 {
+                if parents.get(numbers[parent as usize] as usize) != Some(&parent) {
+                    numbers[parent as usize] = parents.len() as u32;
+                    parents.push(parent);
+                }
             }
         }
-        room.clear();
-        room.resize(room_for(parents.len()), Column::ZERO);
-        let mut element = Element::new(parents.len(), room);
-        element.add_upright(weights, |k| present[own[k] as usize].ones(), deficits.get(i), upright[0], upright[1]);
-        for &(j, conductance) in &*links {
-            let (their_parents, their_weights) = p.entries(j);
-            for (k, parent) in parents.iter().enumerate() {
-                let (ours, theirs) = (weights.get(k).unwrap_or(&Column::ZERO), their_parents.iter().position(|it| it == parent));
-                element.differences[k] = *ours - *theirs.map_or(&Column::ZERO, |at| &their_weights[at]);
-            }
-            element.add_link(deficits.get(i) - deficits.get(j), conductance);
+        // Each link starts from the column's own weights, which come last.
+        room.resize(room.len().max(room_for(parents.len()) + parents.len()), Column::ZERO);
+        macro_rules! sum {
+            ($count:expr) => {{
+                let (room, ours) = room[..room_for($count) + $count].split_at_mut(room_for($count));
+                room.fill(Column::ZERO);
+                (0..$count).for_each(|k| ours[k] = *weights.get(k).unwrap_or(&Column::ZERO));
+                let mut element = Element::new($count, room);
+                element.add_upright(weights, |k| present[own[k] as usize].ones(), deficits.get(i), upright[0], upright[1]);
+                for &(j, conductance) in &*links {
+                    element.differences.copy_from_slice(ours);
+                    for (parent, weight) in p.row(j) {
+                        element.differences[numbers[parent] as usize] -= weight;
+                    }
+                    element.add_link(deficits.get(i) - deficits.get(j), conductance);
+                }
+            }};
+        }
+        // Loops of a few turns are far quicker if their number is known, but wide columns would take too long to compile so.
+        match parents.len() {
+            2 if const { N <= 8 } => sum!(2),
+            3 if const { N <= 8 } => sum!(3),
+            4 if const { N <= 8 } => sum!(4),
+            5 if const { N <= 8 } => sum!(5),
+            6 if const { N <= 4 } => sum!(6),
+            count => sum!(count),
         }
     }
 
@@ -153,10 +193,12 @@ vectorised! {
                 a.edges[4 * i + way / 2] = trimmed(a.edges[4 * i + way / 2], [layers, other]);
             });
         }
-        for (edge, ends) in edges.iter_mut().zip(&*ends) {
-            *edge = trimmed(*edge, ends.map(|end| present[end as usize]));
+        let mut count = 0;
+        for k in 0..edges.len() {
+            (edges[count], ends[count]) = (trimmed(edges[k], ends[k].map(|end| present[end as usize])), ends[k]);
+            count += usize::from(Column::ZERO.falls_below(edges[count]));
         }
-        a.list(ends, edges);
+        a.list(&ends[..count], &edges[..count]);
     }
 }
 
@@ -195,19 +237,25 @@ pub(super) fn trimmed_upright<const N: usize>([ground, below]: [Column<N>; 2], p
 
 impl<'a, const N: usize> Elements<'a, N> {
     fn new(coarsening: &'a Coarsening<N>, present: &'a [Layers]) -> Self {
-        Self { coarsening, present, room: Vec::new(), parents: Vec::new(), links: Vec::new() }
+        Self { coarsening, present, room: Vec::new(), parents: Vec::new(), numbers: vec![0; present.len()], links: Vec::new() }
+    }
+
+    #[inline(always)]
+    fn take_links(&mut self, i: usize, links: impl Iterator<Item = (usize, Column<N>)>) {
+        self.links.clear();
+        for (j, conductance) in links {
+            self.take_link(i, j, conductance);
+        }
     }
 
     /// A link is added by the end with more parents, which usually include the other end's.
     #[inline(always)]
-    fn take_links(&mut self, i: usize, links: impl Iterator<Item = (usize, Column<N>)>) {
-        let p = &self.coarsening.p;
-        self.links.clear();
-        for link @ (j, _) in links {
-            if (p.parents_of(j), j) < (p.parents_of(i), i) {
-                self.links.push(link);
-            }
-        }
+    fn take_link(&mut self, i: usize, j: usize, conductance: Column<N>) {
+        let rank = |i: usize| (self.coarsening.p.parents_of(i) as u64) << 32 | i as u64;
+        // With no branch, since there is no pattern to it.
+        let count = self.links.len() + usize::from(rank(j) < rank(i));
+        self.links.push((j, conductance));
+        self.links.truncate(count);
     }
 
     /// Starts on the element of a column with `P` parents, and returns those and their weights.
@@ -226,9 +274,9 @@ impl<'a, const N: usize> Elements<'a, N> {
         (parents, *weights)
     }
 
-    /// A corner whose neighbours add all its links.
+    /// A coarse column whose neighbours add all its links.
     #[inline(always)]
-    fn add_corner<const D: usize>(&self, whole: &mut Whole<N>, a: Stencils<N, D>, i: usize) {
+    fn add_kept<const D: usize>(&self, whole: &mut Whole<N>, a: Stencils<N, D>, i: usize) {
         whole.add_upright(self.coarsening.p.entries(i).0[0] as usize, a.ground[i], a.below[i]);
     }
 
@@ -293,8 +341,10 @@ impl<const N: usize> Sum<N> for Whole<N> {
 
     #[inline(always)]
     fn add_link(&mut self, first: u32, second: u32, conductance: Column<N>) {
-        if let Some(direction) = self.a.beside(first as usize).iter().position(|&j| j == second) {
-            let edge = self.a.edge(first as usize, direction);
+        let beside: &[u32; EIGHT] = self.a.beside(first as usize).as_array().expect("it is a coarser level");
+        let directions = (0..EIGHT).fold(0_u32, |bits, direction| bits | u32::from(beside[direction] == second) << direction);
+        if directions != 0 {
+            let edge = self.a.edge(first as usize, directions.trailing_zeros() as usize);
             return self.a.edges[edge] += conductance;
         }
         let mut edge = self.latest[first as usize];

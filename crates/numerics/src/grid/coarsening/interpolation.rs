@@ -22,7 +22,7 @@ impl<const N: usize> Interpolation<N> {
     }
 
     #[inline(always)]
-    pub(super) fn set_row(&mut self, i: usize, row: impl ExactSizeIterator<Item = (usize, Column<N>)>) {
+    pub(super) fn set_row(&mut self, i: usize, row: impl Iterator<Item = (usize, Column<N>)>) {
         let start = self.parents.len() as u32;
         for (parent, weight) in row {
             self.parents.push(parent as u32);

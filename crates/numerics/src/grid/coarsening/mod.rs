@@ -16,6 +16,6 @@ pub(crate) mod lines;
 mod rim;
 mod weights;
 
-pub(crate) use choice::{Coarsening, Keep, coarsen};
+pub(crate) use choice::{Coarsening, Keep, Status, coarsen};
 pub(crate) use interpolation::Interpolation;
 pub(crate) use rim::Rim;

@@ -1,6 +1,6 @@
 //! A network as set-up reads it: with its number of directions known when compiling, and no index checked twice.
 
-use super::{Column, Network, compass::FOUR, fetch, fetch_bytes};
+use super::{Column, Link, Network, compass::FOUR, fetch, fetch_bytes};
 use crate::grid::written_out;
 
 #[derive(Clone, Copy)]
@@ -8,6 +8,7 @@ pub(crate) struct Stencils<'a, const N: usize, const D: usize> {
     /// Without the void's.
     beside: &'a [[u32; D]],
     starts: &'a [u32],
+    listed: &'a [Link],
     edges: &'a [Column<N>],
     pub below: &'a [Column<N>],
     pub ground: &'a [Column<N>],
@@ -21,6 +22,7 @@ impl<const N: usize> Network<N> {
         Stencils {
             beside: &self.beside.as_chunks().0[..len],
             starts: if D == FOUR { &[] } else { &self.starts[..=len] },
+            listed: &self.listed,
             edges: &self.edges,
             below: &self.below[..len],
             ground: &self.ground[..len],
@@ -35,8 +37,8 @@ impl<'a, const N: usize, const D: usize> Stencils<'a, N, D> {
     }
 
     #[inline(always)]
-    pub fn has_listed_links(&self, i: usize) -> bool {
-        D > FOUR && self.starts[i] != self.starts[i + 1]
+    pub fn listed(&self, i: usize) -> &'a [Link] {
+        if D > FOUR { &self.listed[self.starts[i] as usize..self.starts[i + 1] as usize] } else { &[] }
     }
 
     /// The conductance in a direction.
@@ -62,7 +64,7 @@ impl<'a, const N: usize, const D: usize> Stencils<'a, N, D> {
         fetch(self.ground, i);
     }
 
-    /// The sum of a column's links, if it has no listed ones.
+    /// The sum of a column's links, but for the listed ones.
     #[inline(always)]
     pub fn sideways(&self, i: usize) -> Column<N> {
         let mut sum = Column::ZERO;

@@ -120,7 +120,7 @@ impl<const N: usize> Transfer<N> {
         let void = fine.len().checked_sub(1).expect("there is a void");
         let within = |i: u32| (i as usize).wrapping_sub(first).min(void);
         for entry in if adds { &[] } else { listed } {
-            fine[within(entry.fine)] = Column::ZERO;
+            fine[entry.fine as usize - first] = Column::ZERO;
         }
         for strip in strips {
             let (weights, starts) = (self.weights_of(strip), strip.fine.map(within));
@@ -142,9 +142,8 @@ impl<const N: usize> Transfer<N> {
                 });
             });
         }
-        for (k, entry) in listed.iter().enumerate() {
-            fetch(listed, k + AHEAD);
-            fine[within(entry.fine)] += entry.weight() * coarse[entry.coarse as usize];
+        for entry in listed {
+            fine[entry.fine as usize - first] += entry.weight() * coarse[entry.coarse as usize];
         }
     }
 
@@ -242,9 +241,8 @@ vectorised! {
             });
             written_out!([0, 1], |edge| coarse[strip.corner(edge, count)] += carried[edge]);
         }
-        for (k, entry) in listed.iter().enumerate() {
-            fetch(listed, k + AHEAD);
-            coarse[entry.coarse as usize] += entry.weight() * fine[within(entry.fine)];
+        for entry in listed {
+            coarse[entry.coarse as usize] += entry.weight() * fine[entry.fine as usize - first];
         }
     }
 }
