@@ -14,7 +14,8 @@ use super::{
 use crate::grid::{
     Shape,
     network::{
-        BATCH, Band, Column, Layers, Link, Network, Place, Plan, Sparse, Stencils, compass::*, solve_ladder, solve_ladders,
+        BATCH, Band, Column, Layers, Link, Network, Place, Plan, Sparse, Stencils, compass::*, solve_ladder,
+        solve_ladders,
     },
     vectorised, written_out,
 };
@@ -205,11 +206,14 @@ impl<const N: usize> Chooser<'_, N> {
         P: AsRef<[Parent<N>]> + AsMut<[Parent<N>]>,
     {
         weights.finish(ladder, self.present[i], self.present);
-        if may_stay && (weights.is_adrift(self.present[i]) || weights.drags(&self.a.below)) {
+        if may_stay && (weights.is_adrift(self.present[i], status == Status::Regular) || weights.drags(&self.a.below)) {
             self.keep(i);
         } else {
             let is_used = |parent: &&Parent<N>| status == Status::Regular || Column::ZERO.falls_below(parent.weight);
-            self.p.set_row(i, weights.parents.as_ref().iter().filter(is_used).map(|parent| (parent.column, parent.weight)));
+            self.p.set_row(
+                i,
+                weights.parents.as_ref().iter().filter(is_used).map(|parent| (parent.column, parent.weight)),
+            );
             self.deficits.set(i, weights.deficit);
             self.status[i] = status;
         }

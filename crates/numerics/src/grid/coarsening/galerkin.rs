@@ -237,7 +237,14 @@ pub(super) fn trimmed_upright<const N: usize>([ground, below]: [Column<N>; 2], p
 
 impl<'a, const N: usize> Elements<'a, N> {
     fn new(coarsening: &'a Coarsening<N>, present: &'a [Layers]) -> Self {
-        Self { coarsening, present, room: Vec::new(), parents: Vec::new(), numbers: vec![0; present.len()], links: Vec::new() }
+        Self {
+            coarsening,
+            present,
+            room: Vec::new(),
+            parents: Vec::new(),
+            numbers: vec![0; present.len()],
+            links: Vec::new(),
+        }
     }
 
     #[inline(always)]
@@ -342,7 +349,8 @@ impl<const N: usize> Sum<N> for Whole<N> {
     #[inline(always)]
     fn add_link(&mut self, first: u32, second: u32, conductance: Column<N>) {
         let beside: &[u32; EIGHT] = self.a.beside(first as usize).as_array().expect("it is a coarser level");
-        let directions = (0..EIGHT).fold(0_u32, |bits, direction| bits | u32::from(beside[direction] == second) << direction);
+        let directions =
+            (0..EIGHT).fold(0_u32, |bits, direction| bits | u32::from(beside[direction] == second) << direction);
         if directions != 0 {
             let edge = self.a.edge(first as usize, directions.trailing_zeros() as usize);
             return self.a.edges[edge] += conductance;

@@ -84,7 +84,8 @@ impl<const N: usize> Links<N> {
     /// The listed links of some parts: from which column, to which, and the conductance. They come in the order of the first.
     #[inline(always)]
     pub fn listed(&self, parts: Range<usize>) -> impl Iterator<Item = (usize, usize, Column<N>)> {
-        let (listed, edges) = (self.starts[parts.start][1] as usize..self.starts[parts.end][1] as usize, &self.edges[..]);
+        let (listed, edges) =
+            (self.starts[parts.start][1] as usize..self.starts[parts.end][1] as usize, &self.edges[..]);
         self.listed[listed].iter().map(move |link| (link.from as usize, link.to as usize, edges[link.edge as usize]))
     }
 }

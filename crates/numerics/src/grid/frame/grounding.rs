@@ -111,7 +111,12 @@ fn sum_afresh<const N: usize>(
 ) {
     parents.iter().for_each(|parents| sums[parents.clone()].fill(Column::ZERO));
     for selection in selections {
-        p.restrict_some(selection, #[inline(always)] |first, room| read(first, room), sums);
+        p.restrict_some(
+            selection,
+            #[inline(always)]
+            |first, room| read(first, room),
+            sums,
+        );
     }
 }
 

@@ -142,7 +142,8 @@ impl<const N: usize, const W: usize> Column<N, W> {
             other,
             |a, b| {
                 let [a, b] = [_mm256_castps_si256(a), _mm256_castps_si256(b)];
-                let (a, b) = (_mm256_add_epi32(a, _mm256_set1_epi32(0x8000)), _mm256_add_epi32(b, _mm256_set1_epi32(0x8000)));
+                let (a, b) =
+                    (_mm256_add_epi32(a, _mm256_set1_epi32(0x8000)), _mm256_add_epi32(b, _mm256_set1_epi32(0x8000)));
                 _mm256_castsi256_ps(_mm256_blend_epi16::<0x55>(a, _mm256_srli_epi32::<16>(b)))
             },
             {
@@ -241,7 +242,10 @@ impl<const N: usize, const W: usize> Column<N, W> {
             use std::arch::x86_64::*;
             let [a, b] = [self, other].map(|it| bytemuck::cast::<_, f64>(it));
             // SAFETY: every such processor has SSE2.
-            return unsafe { _mm_movemask_ps(_mm_cmplt_ps(_mm_castpd_ps(_mm_set1_pd(a)), _mm_castpd_ps(_mm_set1_pd(b)))) } as u64 & 3;
+            return unsafe {
+                _mm_movemask_ps(_mm_cmplt_ps(_mm_castpd_ps(_mm_set1_pd(a)), _mm_castpd_ps(_mm_set1_pd(b))))
+            } as u64
+                & 3;
         }
         (0..W).fold(0, |bits, layer| bits | u64::from(self.0[layer] < other.0[layer]) << layer)
     }

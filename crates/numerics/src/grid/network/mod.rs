@@ -9,10 +9,10 @@
 
 mod bundle;
 mod column;
-mod marks;
 mod ladder;
 mod lanes;
 mod layers;
+mod marks;
 mod plan;
 mod reading;
 mod shallow;
@@ -20,17 +20,17 @@ mod sparse;
 mod stencil;
 
 pub(crate) use bundle::{Bundle, along};
-pub(crate) use marks::Marks;
 pub(crate) use column::{Column, TINY};
 pub(crate) use ladder::{BATCH, Ladders, heads, solve_batch, solve_ladder, solve_ladders, substitute, substituted};
 pub(crate) use lanes::{can_run, needs_avx2, uses_avx2};
 pub(crate) use layers::Layers;
+pub(crate) use marks::Marks;
 pub(crate) use plan::Band;
 pub use plan::{Place, Plan};
 pub(crate) use reading::Survey;
 pub use reading::{Cell, ReadColumn};
 pub(crate) use shallow::Shallow;
-pub(crate) use sparse::{Sparse, Exceptions};
+pub(crate) use sparse::{Exceptions, Sparse};
 pub(crate) use stencil::Stencils;
 
 /// Opposite directions come in pairs. A column holds the edge in the first of each pair, which is called a *way*.

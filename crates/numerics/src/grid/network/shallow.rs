@@ -37,7 +37,8 @@ impl<const N: usize> Shallow<N> {
     pub fn shallowest(&self) -> Self {
         let has_any = |&layer: &usize| self.values.iter().skip(layer).step_by(self.depth).any(|&it| it != 0.0);
         let depth = (0..self.depth).rfind(has_any).map_or(0, |deepest| deepest + 1);
-        let columns = self.values[..self.values.len() - N].chunks(self.depth.max(1)).flat_map(|column| &column[..depth]);
+        let columns =
+            self.values[..self.values.len() - N].chunks(self.depth.max(1)).flat_map(|column| &column[..depth]);
         Self { depth, values: columns.copied().chain([0.0; N]).collect() }
     }
 
@@ -49,13 +50,19 @@ impl<const N: usize> Shallow<N> {
             0 => {}
             depth if depth == N => values.copy_from_slice(bytemuck::cast_slice(columns)),
             1 => values.iter_mut().zip(columns).for_each(|(value, column)| *value = column.0[0]),
-            depth => values.chunks_mut(depth).zip(columns).for_each(|(it, column)| it.copy_from_slice(&column.0[..depth])),
+            depth => {
+                values.chunks_mut(depth).zip(columns).for_each(|(it, column)| it.copy_from_slice(&column.0[..depth]))
+            }
         }
     }
 
     #[inline(always)]
     pub fn view(&self) -> Shallows<'_, N> {
-        Shallows { depth: self.depth, values: &self.values, ones: Layers(u64::MAX.unbounded_shr(64 - self.depth as u32)).ones() }
+        Shallows {
+            depth: self.depth,
+            values: &self.values,
+            ones: Layers(u64::MAX.unbounded_shr(64 - self.depth as u32)).ones(),
+        }
     }
 }
 

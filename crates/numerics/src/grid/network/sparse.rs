@@ -46,6 +46,9 @@ impl<const N: usize> Exceptions<N> {
     #[inline(always)]
     pub fn among(&self, columns: Range<usize>) -> impl Iterator<Item = (usize, Column<N>)> {
         let later = &self.0[self.0.partition_point(|it| (it.0 as usize) < columns.start)..];
-        later.iter().map(move |&(i, value)| (i as usize - columns.start, value)).take_while(move |it| it.0 < columns.end - columns.start)
+        later
+            .iter()
+            .map(move |&(i, value)| (i as usize - columns.start, value))
+            .take_while(move |it| it.0 < columns.end - columns.start)
     }
 }

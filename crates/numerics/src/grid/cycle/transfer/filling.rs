@@ -44,7 +44,9 @@ impl<const N: usize> Transfer<N> {
         let new = Strip { first: first as u32, length: 1, fine, coarse };
         let is_whole = !fine.contains(&(self.fine as u32)) & !coarse.as_flattened().contains(&(self.coarse as u32));
         match self.strips[self.starts[self.starts.len() - 1][0] as usize..].last_mut() {
-            Some(last) if is_whole && last.part(last.length as usize..last.length as usize + 1) == new => last.length += 1,
+            Some(last) if is_whole && last.part(last.length as usize..last.length as usize + 1) == new => {
+                last.length += 1
+            }
             _ => self.strips.push(new),
         }
     }

@@ -204,7 +204,12 @@ impl<const N: usize, const W: usize> Weights<N, W> {
         written_out!([0, 1, 2, 3], |k| fetch(pairs[k], at.0 + AHEAD));
         let ((of_east, east), (of_south, south)) = (side(at.get(pairs[0])), side(at.get(pairs[1])));
         let ((of_middle, [others, last]), [second, third]) = (side(at.get(pairs[2])), at.get(pairs[3]).unpaired());
-        Self { east, south, middle: [others - (second + third), second, third, last], sums: [of_east, of_south, of_middle] }
+        Self {
+            east,
+            south,
+            middle: [others - (second + third), second, third, last],
+            sums: [of_east, of_south, of_middle],
+        }
     }
 }
 

@@ -18,7 +18,12 @@ pub(crate) struct Selection {
 impl Strip {
     /// Its pieces that have a marked column, or else a marked corner, and a few squares more.
     #[inline(always)]
-    fn pieces<'a>(&'a self, marks: &Marks, is_fine: bool, room: &'a mut Vec<u8>) -> impl Iterator<Item = Self> + use<'a> {
+    fn pieces<'a>(
+        &'a self,
+        marks: &Marks,
+        is_fine: bool,
+        room: &'a mut Vec<u8>,
+    ) -> impl Iterator<Item = Self> + use<'a> {
         let (count, marks) = (self.length as usize, &marks.0[..]);
         room.clear();
         if is_fine {
@@ -31,7 +36,8 @@ impl Strip {
             for (k, two) in room.as_chunks_mut().0.iter_mut().enumerate() {
                 *two = [a[k] | b[k] | c[k] | d[k], c[k] | d[k] | e[k] | f[k]];
             }
-            room[count - 1] = [0, 1].iter().flat_map(|&edge| self.corners(edge, count - 1)).fold(0, |any, i| any | marks[i]);
+            room[count - 1] =
+                [0, 1].iter().flat_map(|&edge| self.corners(edge, count - 1)).fold(0, |any, i| any | marks[i]);
         }
         Marks::roughly(room).map(|squares| self.part(squares))
     }
@@ -43,7 +49,9 @@ impl<const N: usize> Transfer<N> {
         let (mut selections, mut room) = (<[Selection; 2]>::default(), Vec::new());
         for part in 0..2 * self.bands() {
             let (selection, [strips, listed]) = (&mut selections[part % 2], self.spans(part..part + 1));
-            self.strips[strips].iter().for_each(|strip| selection.strips.extend(strip.pieces(marks, is_fine, &mut room)));
+            self.strips[strips]
+                .iter()
+                .for_each(|strip| selection.strips.extend(strip.pieces(marks, is_fine, &mut room)));
             // With no branch, since the fronts of switches follow no pattern.
             let mut count = selection.listed.len();
             selection.listed.resize(count + listed.len(), 0);
@@ -59,16 +67,25 @@ impl<const N: usize> Transfer<N> {
     /// The fine columns, in the order in which [`restrict_some`](Self::restrict_some) asks for them.
     pub fn columns_of<'a>(&'a self, selection: &'a Selection) -> impl Iterator<Item = u32> {
         let of_strips = selection.strips.iter().flat_map(|strip| strip.fine.map(|i| i..i + strip.length)).flatten();
-        of_strips.filter(|&i| i as usize != self.fine).chain(selection.listed.iter().map(|&k| self.listed[k as usize].fine))
+        of_strips
+            .filter(|&i| i as usize != self.fine)
+            .chain(selection.listed.iter().map(|&k| self.listed[k as usize].fine))
     }
 
     /// Adds what a selection gives to `Pᵀ` of a vector. `read` sets some of that vector's columns, given the first of them.
     #[inline(always)]
-    pub fn restrict_some(&self, selection: &Selection, mut read: impl FnMut(usize, &mut [Column<N>]), coarse: &mut [Column<N>]) {
+    pub fn restrict_some(
+        &self,
+        selection: &Selection,
+        mut read: impl FnMut(usize, &mut [Column<N>]),
+        coarse: &mut [Column<N>],
+    ) {
         let mut room = Vec::new();
         for strip in &selection.strips {
             room.resize(room.len().max(4 * strip.length as usize), Column::ZERO);
-            for (&first, room) in std::hint::black_box(&strip.fine[..]).iter().zip(room.chunks_mut(strip.length as usize)) {
+            for (&first, room) in
+                std::hint::black_box(&strip.fine[..]).iter().zip(room.chunks_mut(strip.length as usize))
+            {
                 if first as usize == self.fine { room[0] = Column::ZERO } else { read(first as usize, room) }
             }
             restrict(self, &[Strip { fine: [0, 1, 2, 3].map(|k| k * strip.length), ..*strip }], &[], &room, 0, coarse);
@@ -87,7 +104,14 @@ impl<const N: usize> Transfer<N> {
 
     /// Sets the sums of the marked columns' weights in a coarse band, and of some others', and marks their parents. The `sums` are for
     /// all its fine `columns`. Those that `stay` on the coarser level keep their weight of 1.
-    pub fn set_sums(&mut self, band: usize, (columns, sums): (Range<usize>, &[Column<N>]), stay: &[bool], marks: &Marks, parents: &mut Marks) {
+    pub fn set_sums(
+        &mut self,
+        band: usize,
+        (columns, sums): (Range<usize>, &[Column<N>]),
+        stay: &[bool],
+        marks: &Marks,
+        parents: &mut Marks,
+    ) {
         set_sums(self, band, (columns.start, &sums[..columns.len()]), stay, marks, parents);
     }
 }
