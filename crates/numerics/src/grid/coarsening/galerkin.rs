@@ -120,7 +120,7 @@ vectorised! {
                     written_out!([0, 1, 2, 3, 4, 5, 6, 7], |direction| if direction < D {
                         // A regular square's middle has added all the links of its sides that lie within it.
                         let flank = FLANKS[usize::from(is_level)][direction];
-                        if !is_void(direction) && !(status == Status::Regular && flank.is_some_and(is_regular)) {
+                        if !(is_void(direction) || status == Status::Regular && flank.is_some_and(is_regular)) {
                             elements.take_link(i, stencils.beside(i)[direction] as usize, stencils.towards(i, direction));
                         }
                     });

@@ -240,7 +240,7 @@ impl<const N: usize, const W: usize> Column<N, W> {
         #[cfg(target_arch = "x86_64")]
         if const { W == 2 } {
             use std::arch::x86_64::*;
-            let [a, b] = [self, other].map(|it| bytemuck::cast::<_, f64>(it));
+            let [a, b] = [self, other].map(bytemuck::cast::<_, f64>);
             // SAFETY: every such processor has SSE2.
             return unsafe {
                 _mm_movemask_ps(_mm_cmplt_ps(_mm_castpd_ps(_mm_set1_pd(a)), _mm_castpd_ps(_mm_set1_pd(b))))
