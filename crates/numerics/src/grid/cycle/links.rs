@@ -29,7 +29,8 @@ pub(super) struct Links<const N: usize> {
 
 /// What lies round a run.
 pub(super) struct Around<'a, const N: usize> {
-    pub columns: Range<usize>,
+    pub first: usize,
+    pub count: usize,
     held: [&'a [Column<N>]; 2],
     /// What holds the edge from behind, along each way.
     behind: [&'a [Column<N>]; 4],
@@ -70,9 +71,10 @@ impl<const N: usize> Links<N> {
         self.runs[self.starts[parts.start][0] as usize..self.starts[parts.end][0] as usize].iter().map(
             #[inline(always)]
             move |&Run { first, length, beside: [a, b, c, d, e, f, g, h] }| {
-                let of = |array: &'a [Column<N>], from: u32| &array[from as usize..from as usize + length as usize];
+                let of = |array: &'a [Column<N>], from: u32| &array[from as usize..][..length as usize];
                 Around {
-                    columns: first as usize..first as usize + length as usize,
+                    first: first as usize,
+                    count: length as usize,
                     held: [of(level, first), of(slanting, first)],
                     behind: [of(level, b), of(level, d), of(slanting, f), of(slanting, h)],
                     heads: [of(x, a), of(x, b), of(x, c), of(x, d), of(x, e), of(x, f), of(x, g), of(x, h)],
@@ -115,6 +117,7 @@ impl<const N: usize> Around<'_, N> {
 }
 
 vectorised! {
+    across:
     fn shorten<const N: usize>(ways: &mut [Vec<Column<N>>; 2], a: &Network<N>) {
         let (edges, [level, slanting]) = (&a.edges.as_chunks::<4>().0[..a.len()], ways);
         along!(edges.len(), |at| {

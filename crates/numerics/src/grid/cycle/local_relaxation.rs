@@ -4,9 +4,9 @@
 //! places soon are the whole norm. So they are solved by conjugate gradients, with all else held. That only lowers the error's energy, so it
 //! needs no message and no inner product beyond the block.
 
-use super::{Finest, Restricted};
+use super::{Finest, Restricted, finest::add_products};
 use crate::grid::{
-    network::{Column, Marks, solve_ladders, substitute},
+    network::{Column, Marks, along, solve_ladders, substituted},
     vectorised,
 };
 
@@ -32,7 +32,6 @@ struct Region<const N: usize> {
     links: Vec<[Column<N>; 4]>,
     below: Vec<Column<N>>,
     inverse_pivots: Vec<Column<N>>,
-    /// Each colour is padded to a multiple of four.
     first_colour: usize,
 }
 
@@ -94,9 +93,6 @@ impl<const N: usize> Finest<N> {
             }
         }
         let void = self.runs.len() as u32;
-        for found in &mut found {
-            found.resize(found.len().next_multiple_of(4), (void, [void; 4], [Column::ZERO; 4]));
-        }
         let (first_colour, found) = (found[0].len(), found.concat());
         numbers.fill(found.len() as u32);
         (0..).zip(&found).filter(|(_, it)| it.0 != void).for_each(|(place, it)| numbers[it.0 as usize] = place);
@@ -155,6 +151,7 @@ fn solve<const N: usize>(region: &Region<N>, r: &[Column<N>]) -> Vec<Column<N>> 
 }
 
 vectorised! {
+    across:
     /// The free columns in which some residual is over a threshold, which a sample sets.
     fn worst<const N: usize>(finest: &Finest<N>, r: &[Column<N>], norm: f32) -> Vec<u32> {
         let (free, size) = (|| finest.runs.bands.iter().map(|band| band.free()), |r: Column<N>| r.max(Column::ZERO - r));
@@ -170,11 +167,15 @@ vectorised! {
         }
         let mut worst = Vec::new();
         for columns in free() {
-            for (i, &r) in columns.clone().zip(&r[columns]) {
-                if Column([threshold; N]).falls_below(size(r)) {
-                    worst.push(i as u32);
+            let (first, r) = (columns.start, &r[columns]);
+            along!(r.len(), |at| {
+                let mut over = at.all(threshold).layers_below(at.get(r).max(Column::ZERO - at.get(r)));
+                while over != 0 {
+                    let k = over.trailing_zeros() as usize / N;
+                    worst.push((first + at.first() + k) as u32);
+                    over &= u64::MAX.unbounded_shl((N * (k + 1)) as u32);
                 }
-            }
+            });
         }
         worst.truncate(r.len() / 20);
         worst
@@ -211,22 +212,19 @@ vectorised! {
             inflows[k] += (a * heads[east] + b * heads[west]) + (c * heads[south] + d * heads[north]);
         }
         let [below, inverse_pivots, inflows] = [&region.below[..], &region.inverse_pivots, inflows].map(|it| &it[places.clone()]);
-        substitute(below, inverse_pivots, inflows, &mut solved[places]);
+        let solved = &mut solved[places];
+        along!(solved.len(), |at| at.set(solved, substituted(&[at.get(below)], &[at.get(inverse_pivots)], [at.get(inflows)])[0]));
     }
 
     fn dot<const N: usize>(a: &[Column<N>], b: &[Column<N>]) -> f64 {
-        let mut sums = [0.0; N];
-        for (&a, &b) in a.iter().zip(b) {
-            a.add_products(b, &mut sums);
-        }
+        let mut sums = [0.0; 16];
+        add_products(a, b, &mut sums);
         sums.iter().sum()
     }
 
     /// Sets `a` to a weighted sum of itself and `b`.
     fn combine<const N: usize>(a: &mut [Column<N>], b: &[Column<N>], weights: [f32; 2]) {
-        for (a, &b) in a.iter_mut().zip(b) {
-            *a = *a * weights[0] + b * weights[1];
-        }
+        along!(a.len(), |at| at.set(a, at.get(a) * weights[0] + at.get(b) * weights[1]));
     }
 
     /// As a cycle's correction is added, and followed by the residual.

@@ -11,7 +11,7 @@ use std::ops::Range;
 use crate::grid::{
     coarsening::Rim,
     cycle::{Finest, Level, Multigrid, Restricted, Selection, Stage, Transfer, links_of},
-    network::{Column, Exceptions, Ladders, Marks, Shallow, along, fetch},
+    network::{Column, Exceptions, Ladders, Marks, Shallow, along, fetch, fetch_bytes},
     vectorised,
 };
 
@@ -121,6 +121,7 @@ fn sum_afresh<const N: usize>(
 }
 
 vectorised! {
+    across:
     fn ground_of<const N: usize>(level: &Level<N>) -> Exceptions<N> {
         let mut ground = Vec::with_capacity(level.b.len());
         for i in 0..level.b.len() - 1 {
@@ -185,8 +186,8 @@ vectorised! {
                 let within = start - columns.start..end - columns.start;
                 let (tied, inflows) = (&mut ladders.tied[within.clone()], &mut ladders.inflows[within]);
                 along!(end - start, |at| {
-                    fetch(edges[0], at.0 + columns.len());
-                    fetch(&finest.below, start + at.0 + columns.len());
+                    fetch_bytes(edges[0].as_ptr().wrapping_add(at.first() + columns.len()), 2 * size_of_val(&at.all(0.0)));
+                    fetch(&finest.below, start + at.first() + columns.len());
                     let [east, west, south, north] = links_of(at, edges);
                     let links = ((east + west) + (south + north)).max(at.all(LEAST_LINKS));
                     at.set(tied, links + (ground.of(at.after(start)) - built.of(at.after(start))).max(Column::ZERO));
@@ -206,7 +207,7 @@ vectorised! {
             sum_afresh((&finest.p, selection), &parents, sums, #[inline(always)] |first, room| {
                 let r = &r[first..][..room.len()];
                 along!(room.len(), |at| {
-                    fetch(r, at.0 + 2 * finest.runs.widest);
+                    fetch(r, at.first() + 2 * finest.runs.widest);
                     at.set(room, at.get(r));
                 });
             });
@@ -242,7 +243,7 @@ vectorised! {
         }
         let (selections, parents) = (p.select(&changed, false), Vec::from_iter(changed.stretches()));
         for (extra, below) in std::hint::black_box(&extra[..]).iter().zip(&mut below.extra) {
-            sum_afresh((p, &selections), &parents, sums, #[inline(always)] |first, room| extra.copy_to(first, room));
+            sum_afresh((p, &selections), &parents, sums, #[inline(always)] |first, room| extra.copy_to::<LANES>(first, room));
             parents.iter().for_each(|parents| below.set_all(parents.start, &sums[parents.clone()]));
         }
         changed

@@ -8,6 +8,7 @@ use std::{
 use bytemuck::{Pod, Zeroable};
 
 use super::lanes::{self, in_vectors};
+use crate::grid::written_out;
 
 /// Stands in for a sum of conductances that is zero, so that dividing by it is harmless.
 pub(crate) const TINY: f32 = 1e-30;
@@ -40,10 +41,12 @@ impl<const N: usize, const W: usize> Column<N, W> {
             return self.shuffled(self, |lane| lane - lane % N + (lane + steps) % N);
         }
         let (vectors, rest) = (steps / lanes::lanes(W), steps % lanes::lanes(W));
+        // Sixteen lanes of narrower columns have been seen to.
         in_vectors!(
             self.raised_by_vectors(vectors),
             self.raised_by_vectors(vectors + 1),
-            |near, far| {
+            |near, far| _mm512_or_ps(near, far),
+            {
                 let from = _mm256_add_epi32(_mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7), _mm256_set1_epi32(rest as i32));
                 let is_far = _mm256_castsi256_ps(_mm256_cmpgt_epi32(from, _mm256_set1_epi32(7)));
                 _mm256_blendv_ps(_mm256_permutevar8x32_ps(near, from), _mm256_permutevar8x32_ps(far, from), is_far)
@@ -61,18 +64,33 @@ impl<const N: usize, const W: usize> Column<N, W> {
     /// Each lane takes one `from` those of this and then of another. Which it is must be known when compiling.
     #[inline(always)]
     pub fn shuffled(self, other: Self, from: impl Fn(usize) -> usize) -> Self {
-        if const { W == 8 } {
-            in_vectors!(
-                self,
-                other,
-                |a, b| {
-                    let at = |lane: usize| from(lane) as i32;
-                    let from = _mm256_setr_epi32(at(0), at(1), at(2), at(3), at(4), at(5), at(6), at(7));
-                    let is_other = _mm256_castsi256_ps(_mm256_cmpgt_epi32(from, _mm256_set1_epi32(7)));
-                    _mm256_blendv_ps(_mm256_permutevar8x32_ps(a, from), _mm256_permutevar8x32_ps(b, from), is_other)
-                },
-                _mm_or_ps(a, b)
-            );
+        #[cfg(target_arch = "x86_64")]
+        if const { W == 8 || W == 16 && N < W } {
+            use std::arch::x86_64::*;
+            let (mut lanes, mut result) = ([0_i32; 16], Self::ZERO);
+            written_out!([0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15], |lane| lanes[lane] =
+                from(lane % W) as i32);
+            let (a, b, lanes, to) = (self.0.as_ptr(), other.0.as_ptr(), lanes.as_ptr(), result.0.as_mut_ptr());
+            // SAFETY: as in `in_vectors`.
+            unsafe {
+                if const { W == 16 } {
+                    _mm512_storeu_ps(
+                        to,
+                        _mm512_permutex2var_ps(_mm512_loadu_ps(a), _mm512_loadu_epi32(lanes), _mm512_loadu_ps(b)),
+                    );
+                } else {
+                    let lanes = _mm256_loadu_si256(lanes.cast());
+                    let (a, b) = (
+                        _mm256_permutevar8x32_ps(_mm256_loadu_ps(a), lanes),
+                        _mm256_permutevar8x32_ps(_mm256_loadu_ps(b), lanes),
+                    );
+                    _mm256_storeu_ps(
+                        to,
+                        _mm256_blendv_ps(a, b, _mm256_castsi256_ps(_mm256_cmpgt_epi32(lanes, _mm256_set1_epi32(7)))),
+                    );
+                }
+            }
+            return result;
         }
         Self::by_layer(|lane| [self, other][from(lane) / W].0[from(lane) % W])
     }
@@ -94,7 +112,7 @@ impl<const N: usize, const W: usize> Column<N, W> {
 
     #[inline(always)]
     pub fn max(self, other: Self) -> Self {
-        in_vectors!(self, other, |a, b| _mm256_max_ps(a, b), _mm_max_ps(a, b));
+        in_vectors!(self, other, |a, b| _mm512_max_ps(a, b), _mm256_max_ps(a, b), _mm_max_ps(a, b));
         Self::by_layer(|layer| if self.0[layer] > other.0[layer] { self.0[layer] } else { other.0[layer] })
     }
 
@@ -104,7 +122,11 @@ impl<const N: usize, const W: usize> Column<N, W> {
         in_vectors!(
             self,
             other,
-            |a, b| _mm256_castsi256_ps(_mm256_or_si256(
+            |a, b| _mm512_castsi512_ps(_mm512_or_si512(
+                _mm512_cvttps_epi32(a),
+                _mm512_slli_epi32::<16>(_mm512_cvttps_epi32(b))
+            )),
+            _mm256_castsi256_ps(_mm256_or_si256(
                 _mm256_cvttps_epi32(a),
                 _mm256_slli_epi32::<16>(_mm256_cvttps_epi32(b))
             )),
@@ -125,7 +147,11 @@ impl<const N: usize, const W: usize> Column<N, W> {
         in_vectors!(
             self,
             Self([f32::from_bits(0xFFFF); W]),
-            |a, b| _mm256_cvtepi32_ps(_mm256_and_si256(
+            |a, b| _mm512_cvtepi32_ps(_mm512_and_si512(
+                _mm512_srlv_epi32(_mm512_castps_si512(a), _mm512_set1_epi32(FIRST)),
+                _mm512_castps_si512(b)
+            )),
+            _mm256_cvtepi32_ps(_mm256_and_si256(
                 _mm256_srli_epi32::<FIRST>(_mm256_castps_si256(a)),
                 _mm256_castps_si256(b)
             )),
@@ -141,6 +167,12 @@ impl<const N: usize, const W: usize> Column<N, W> {
             self,
             other,
             |a, b| {
+                let [a, b] = [_mm512_castps_si512(a), _mm512_castps_si512(b)];
+                let (a, b) =
+                    (_mm512_add_epi32(a, _mm512_set1_epi32(0x8000)), _mm512_add_epi32(b, _mm512_set1_epi32(0x8000)));
+                _mm512_castsi512_ps(_mm512_mask_blend_epi16(0x5555_5555, a, _mm512_srli_epi32::<16>(b)))
+            },
+            {
                 let [a, b] = [_mm256_castps_si256(a), _mm256_castps_si256(b)];
                 let (a, b) =
                     (_mm256_add_epi32(a, _mm256_set1_epi32(0x8000)), _mm256_add_epi32(b, _mm256_set1_epi32(0x8000)));
@@ -168,7 +200,11 @@ impl<const N: usize, const W: usize> Column<N, W> {
         in_vectors!(
             self,
             Self([f32::from_bits(0xFFFF_0000); W]),
-            |a, b| _mm256_and_ps(_mm256_castsi256_ps(_mm256_slli_epi32::<SHIFT>(_mm256_castps_si256(a))), b),
+            |a, b| _mm512_and_ps(
+                _mm512_castsi512_ps(_mm512_sllv_epi32(_mm512_castps_si512(a), _mm512_set1_epi32(SHIFT))),
+                b
+            ),
+            _mm256_and_ps(_mm256_castsi256_ps(_mm256_slli_epi32::<SHIFT>(_mm256_castps_si256(a))), b),
             _mm_and_ps(_mm_castsi128_ps(_mm_slli_epi32::<SHIFT>(_mm_castps_si128(a))), b)
         );
         Self::by_layer(|layer| f32::from_bits(self.0[layer].to_bits() << SHIFT & 0xFFFF_0000))
@@ -176,7 +212,7 @@ impl<const N: usize, const W: usize> Column<N, W> {
 
     #[inline(always)]
     pub fn sqrt(self) -> Self {
-        in_vectors!(self, self, |a, _b| _mm256_sqrt_ps(a), _mm_sqrt_ps(a));
+        in_vectors!(self, self, |a, _b| _mm512_sqrt_ps(a), _mm256_sqrt_ps(a), _mm_sqrt_ps(a));
         Self::by_layer(|layer| self.0[layer].sqrt())
     }
 
@@ -204,7 +240,8 @@ impl<const N: usize, const W: usize> Column<N, W> {
         in_vectors!(
             self,
             other,
-            |a, b| _mm256_and_ps(_mm256_cmp_ps::<_CMP_LT_OQ>(a, b), _mm256_set1_ps(1.0)),
+            |a, b| _mm512_maskz_mov_ps(_mm512_cmp_ps_mask::<_CMP_LT_OQ>(a, b), _mm512_set1_ps(1.0)),
+            _mm256_and_ps(_mm256_cmp_ps::<_CMP_LT_OQ>(a, b), _mm256_set1_ps(1.0)),
             _mm_and_ps(_mm_cmplt_ps(a, b), _mm_set1_ps(1.0))
         );
         Self::by_layer(|layer| if self.0[layer] < other.0[layer] { 1.0 } else { 0.0 })
@@ -222,6 +259,16 @@ impl<const N: usize, const W: usize> Column<N, W> {
         #[cfg(target_arch = "x86_64")]
         if const { W.is_multiple_of(4) } {
             use std::arch::x86_64::*;
+            if const { W == 16 && N < W } {
+                // SAFETY: as in `in_vectors`.
+                return unsafe {
+                    _mm512_cmp_ps_mask::<_CMP_LT_OQ>(
+                        _mm512_loadu_ps(self.0.as_ptr()),
+                        _mm512_loadu_ps(other.0.as_ptr()),
+                    )
+                }
+                .into();
+            }
             let mut bits = 0;
             for k in (0..W / lanes::lanes(W)).map(|k| k * lanes::lanes(W)) {
                 let (a, b) = (self.0[k..].as_ptr(), other.0[k..].as_ptr());
@@ -282,19 +329,24 @@ impl<const N: usize, const W: usize> Column<N, W> {
 }
 
 macro_rules! layer_by_layer {
-    ($($operator:ident $method:ident $avx2:ident $sse:ident),+) => {$(
+    ($($operator:ident $method:ident $avx512:ident $avx2:ident $sse:ident),+) => {$(
         impl<const N: usize, const W: usize> $operator for Column<N, W> {
             type Output = Self;
 
             #[inline(always)]
             fn $method(self, other: Self) -> Self {
-                in_vectors!(self, other, |a, b| $avx2(a, b), $sse(a, b));
+                in_vectors!(self, other, |a, b| $avx512(a, b), $avx2(a, b), $sse(a, b));
                 Self::by_layer(|layer| self.0[layer].$method(other.0[layer]))
             }
         }
     )+};
 }
-layer_by_layer!(Add add _mm256_add_ps _mm_add_ps, Sub sub _mm256_sub_ps _mm_sub_ps, Mul mul _mm256_mul_ps _mm_mul_ps, Div div _mm256_div_ps _mm_div_ps);
+layer_by_layer!(
+    Add add _mm512_add_ps _mm256_add_ps _mm_add_ps,
+    Sub sub _mm512_sub_ps _mm256_sub_ps _mm_sub_ps,
+    Mul mul _mm512_mul_ps _mm256_mul_ps _mm_mul_ps,
+    Div div _mm512_div_ps _mm256_div_ps _mm_div_ps
+);
 
 impl<const N: usize, const W: usize> Mul<f32> for Column<N, W> {
     type Output = Self;

@@ -63,31 +63,6 @@ vectorised! {
         }
     }
 
-    /// Solves ladders from pivots that were kept. Their number must be a multiple of four.
-    pub(crate) fn substitute<const N: usize>(below: &[Column<N>], inverse_pivots: &[Column<N>], inflows: &[Column<N>], heads: &mut [Column<N>]) {
-        // Wide columns fill the processor one at a time, and four at once would take minutes to compile.
-        if const { N <= 8 } {
-            substitute_by::<N, 4>(below, inverse_pivots, inflows, heads);
-        } else {
-            substitute_by::<N, 1>(below, inverse_pivots, inflows, heads);
-        }
-    }
-
-    fn solve_all<const N: usize>(ladders: &mut Ladders<N>) {
-        let given = ladders.tied.as_chunks().0.iter().zip(ladders.below.as_chunks().0);
-        for ((tied, below), inflows) in given.zip(ladders.inflows.as_chunks_mut().0) {
-            solve_batch(tied, below, inflows, |_| ());
-        }
-    }
-
-    fn invert_all<const N: usize>(ladders: &mut Ladders<N>) {
-        if uses_avx2::<N>() {
-            invert_pivots::<N, BATCH>(ladders);
-        } else {
-            invert_pivots::<N, 4>(ladders);
-        }
-    }
-
     /// One ladder by itself. It rounds otherwise than a batch does.
     pub(crate) fn solve_ladder<const N: usize>(ladder: &mut [Column<N>]) {
         let [tied, below, inflows @ ..] = ladder else { return };
@@ -99,16 +74,23 @@ vectorised! {
     }
 }
 
-#[inline(always)]
-fn substitute_by<const N: usize, const K: usize>(
-    below: &[Column<N>],
-    inverse_pivots: &[Column<N>],
-    inflows: &[Column<N>],
-    heads: &mut [Column<N>],
-) {
-    let factors = below.as_chunks::<K>().0.iter().zip(inverse_pivots.as_chunks().0);
-    for (((below, inverse_pivots), inflows), heads) in factors.zip(inflows.as_chunks().0).zip(heads.as_chunks_mut().0) {
-        *heads = substituted(below, inverse_pivots, *inflows);
+vectorised! {
+    across:
+    fn solve_all<const N: usize>(ladders: &mut Ladders<N>) {
+        let given = ladders.tied.as_chunks().0.iter().zip(ladders.below.as_chunks().0);
+        for ((tied, below), inflows) in given.zip(ladders.inflows.as_chunks_mut().0) {
+            solve_batch::<N, LANES>(tied, below, inflows, |_| ());
+        }
+    }
+
+    fn invert_all<const N: usize>(ladders: &mut Ladders<N>) {
+        if const { LANES == 16 } {
+            invert_pivots::<N, 1, BATCH>(ladders);
+        } else if const { LANES == 8 } {
+            invert_pivots::<N, BATCH, BATCH>(ladders);
+        } else {
+            invert_pivots::<N, 4, 4>(ladders);
+        }
     }
 }
 
@@ -156,30 +138,33 @@ pub(crate) fn substituted<const N: usize, const W: usize, const K: usize>(
 
 /// Turns a whole batch's inflows into heads. Something else may be done `meanwhile` for each layer, since most of this is waiting.
 #[inline(always)]
-pub(crate) fn solve_batch<const N: usize>(
+pub(crate) fn solve_batch<const N: usize, const LANES: usize>(
     tied: &[Column<N>; BATCH],
     below: &[Column<N>; BATCH],
     inflows: &mut [Column<N>; BATCH],
     meanwhile: impl Fn(usize),
 ) {
-    if uses_avx2::<N>() {
-        return solve_together(tied, below, inflows, meanwhile);
+    if const { LANES == 16 } {
+        return solve_together::<N, 1, BATCH>(tied, below, inflows, meanwhile);
+    } else if const { LANES == 8 } {
+        return solve_together::<N, BATCH, BATCH>(tied, below, inflows, meanwhile);
     }
     (0..N).for_each(meanwhile);
     for ((tied, below), inflows) in tied.as_chunks().0.iter().zip(below.as_chunks().0).zip(inflows.as_chunks_mut().0) {
-        solve_together::<N, 4>(tied, below, inflows, |_| ());
+        solve_together::<N, 4, 4>(tied, below, inflows, |_| ());
     }
 }
 
+/// Each layer has `L` lanes. They are one vector of AVX-512 if `M` is 1, and otherwise `M` is `L`.
 #[inline(always)]
-fn solve_together<const N: usize, const L: usize>(
+fn solve_together<const N: usize, const M: usize, const L: usize>(
     tied: &[Column<N>; L],
     below: &[Column<N>; L],
     inflows: &mut [Column<N>; L],
     meanwhile: impl Fn(usize),
 ) {
     let (tied, mut ratios, mut sums) = (all_across(tied), all_across(below), all_across(inflows));
-    let [mut from_above, mut carried] = [Column::<L>([-0.0; L]); 2];
+    let [mut from_above, mut carried] = [Column::<M, L>([-0.0; L]); 2];
     for layer in 0..N {
         meanwhile(layer);
         let (below, sum) = (ratios[layer], sums[layer] + carried);
@@ -195,9 +180,21 @@ fn solve_together<const N: usize, const L: usize>(
     put_all_back(&sums, inflows);
 }
 
-/// [`across`], for columns that follow each other.
+/// [`across`], for columns that follow each other. Parting the even numbers from the odd ones, log₂ N times, sorts them by layer.
 #[inline(always)]
-fn all_across<const N: usize, const L: usize>(columns: &[Column<N>; L]) -> [Column<L>; N] {
+fn all_across<const N: usize, const M: usize, const L: usize>(columns: &[Column<N>; L]) -> [Column<M, L>; N] {
+    if const { M == 1 } {
+        let mut layers: [Column<M, L>; N] = *bytemuck::cast_ref(columns);
+        written_out!([2, 4, 8], |layers_parted| if layers_parted <= N {
+            let mixed = layers;
+            written_out!([0, 1, 2, 3], |k| if k < N / 2 {
+                let (early, late) = (mixed[2 * k % N], mixed[(2 * k + 1) % N]);
+                layers[k % N] = early.shuffled(late, |lane| 2 * lane);
+                layers[(N / 2 + k) % N] = early.shuffled(late, |lane| 2 * lane + 1);
+            });
+        });
+        return layers;
+    }
     if const { N == 2 && L == BATCH } {
         let (mut layers, numbers) = ([Column::ZERO; N], bytemuck::cast_slice::<_, Column<8>>(columns));
         written_out!([(0, 0), (0, 1), (1, 0), (1, 1)], |(half, layer)| {
@@ -206,25 +203,42 @@ fn all_across<const N: usize, const L: usize>(columns: &[Column<N>; L]) -> [Colu
         });
         return layers;
     }
-    across(columns, &std::array::from_fn(|lane| lane))
+    *bytemuck::cast_ref(&across::<N, L>(columns, &std::array::from_fn(|lane| lane)))
 }
 
 /// The reverse of [`all_across`].
 #[inline(always)]
-fn put_all_back<const N: usize, const L: usize>(layers: &[Column<L>; N], columns: &mut [Column<N>; L]) {
-    if const { N == 2 && L == BATCH } {
+fn put_all_back<const N: usize, const M: usize, const L: usize>(
+    layers: &[Column<M, L>; N],
+    columns: &mut [Column<N>; L],
+) {
+    if const { M == 1 } {
+        let mut mixed = *layers;
+        written_out!([2, 4, 8], |layers_mixed| if layers_mixed <= N {
+            let layers = mixed;
+            written_out!([0, 1, 2, 3], |k| if k < N / 2 {
+                let (even, odd) = (layers[k % N], layers[(N / 2 + k) % N]);
+                mixed[2 * k % N] = even.shuffled(odd, |lane| lane % 2 * L + lane / 2);
+                mixed[(2 * k + 1) % N] = even.shuffled(odd, |lane| lane % 2 * L + (L + lane) / 2);
+            });
+        });
+        *columns = *bytemuck::cast_ref(&mixed);
+    } else if const { N == 2 && L == BATCH } {
         let (layers, numbers) = (bytemuck::cast_slice::<_, Column<8>>(layers), bytemuck::cast_slice_mut(columns));
         written_out!([0_usize, 1, 2, 3], |k| {
             numbers[k] = layers[k / 2].shuffled(layers[2 + k / 2], |lane| lane % 2 * 8 + k % 2 * 4 + lane / 2);
         });
-        return;
+    } else {
+        put_back::<N, L>(bytemuck::cast_ref(layers), columns, &std::array::from_fn(|lane| lane));
     }
-    put_back(layers, columns, &std::array::from_fn(|lane| lane));
 }
 
 /// Turns the conductances to given heads into inverse pivots, and those below into their ratios to the pivots.
 #[inline(always)]
-fn factor<const N: usize, const L: usize>(inverses: &mut [Column<L>; N], ratios: &mut [Column<L>; N]) {
+fn factor<const N: usize, const M: usize, const L: usize>(
+    inverses: &mut [Column<M, L>; N],
+    ratios: &mut [Column<M, L>; N],
+) {
     let mut from_above = Column::ZERO;
     for (inverse, ratio) in inverses.iter_mut().zip(ratios) {
         let (tied, below) = (*inverse + from_above, *ratio);
@@ -236,9 +250,9 @@ fn factor<const N: usize, const L: usize>(inverses: &mut [Column<L>; N], ratios:
 }
 
 #[inline(always)]
-fn invert_pivots<const N: usize, const L: usize>(Ladders { tied, below, .. }: &mut Ladders<N>) {
+fn invert_pivots<const N: usize, const M: usize, const L: usize>(Ladders { tied, below, .. }: &mut Ladders<N>) {
     for (tied, below) in tied.as_chunks_mut::<L>().0.iter_mut().zip(below.as_chunks().0) {
-        let mut inverses = all_across(tied);
+        let mut inverses = all_across::<N, M, L>(tied);
         factor(&mut inverses, &mut all_across(below));
         put_all_back(&inverses, tied);
     }

@@ -11,7 +11,36 @@ pub(crate) const fn needs_avx2(width: usize) -> bool {
 /// Whether they do on this processor. Narrow ones are compiled both ways, as their ladders fill the lanes across columns.
 #[inline(always)]
 pub(crate) fn uses_avx2<const N: usize>() -> bool {
-    if const { N <= 4 } { needs_avx2(8) && can_run(8) } else { needs_avx2(N) }
+    if const { N <= 4 } { needs_avx2(8) && can_run(8) && may_use(8) } else { needs_avx2(N) }
+}
+
+/// Whether a vector that runs across columns may have sixteen lanes.
+#[inline(always)]
+pub(crate) fn uses_avx512() -> bool {
+    #[cfg(target_arch = "x86_64")]
+    {
+        use std::arch::is_x86_feature_detected as has;
+        has!("avx512f") & has!("avx512vl") & has!("avx512dq") & has!("avx512bw") & has!("bmi2") & may_use(16)
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    false
+}
+
+#[cfg(test)]
+thread_local! {
+    /// By this a test runs what older processors do.
+    pub(crate) static MOST_LANES: std::cell::Cell<usize> = const { std::cell::Cell::new(16) };
+}
+
+#[cfg(test)]
+fn may_use(lanes: usize) -> bool {
+    lanes <= MOST_LANES.get()
+}
+
+#[cfg(not(test))]
+#[inline(always)]
+fn may_use(_: usize) -> bool {
+    true
 }
 
 /// Whether this processor can work on columns of a width.
@@ -32,12 +61,18 @@ pub(super) const fn lanes(width: usize) -> usize {
 
 /// Returns from the calling function with a column that is made vector by vector from two others, if their width allows that.
 macro_rules! in_vectors {
-    ($first:expr, $second:expr, |$a:ident, $b:ident| $avx2:expr, $sse:expr) => {
+    ($first:expr, $second:expr, |$a:ident, $b:ident| $avx512:expr, $avx2:expr, $sse:expr) => {
         #[cfg(target_arch = "x86_64")]
-        // SAFETY: only a processor with AVX2 is given a width that needs it, all have SSE, and the vectors lie within the columns.
+        // SAFETY: only a processor with AVX2 is given a width that needs it, and only one with AVX-512 puts columns side by side in
+        // sixteen lanes. All have SSE, and the vectors lie within the columns.
         unsafe {
             use std::arch::x86_64::*;
             let (mut result, first, second) = (Self::ZERO, $first, $second);
+            if const { W == 16 && N < W } {
+                let ($a, $b) = (_mm512_loadu_ps(first.0.as_ptr()), _mm512_loadu_ps(second.0.as_ptr()));
+                _mm512_storeu_ps(result.0.as_mut_ptr(), $avx512);
+                return result;
+            }
             if const { lanes::needs_avx2(W) } {
                 for k in 0..W / 8 {
                     let ($a, $b) = (_mm256_loadu_ps(first.0.as_ptr().add(8 * k)), _mm256_loadu_ps(second.0.as_ptr().add(8 * k)));

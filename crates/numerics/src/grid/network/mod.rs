@@ -21,8 +21,10 @@ mod stencil;
 
 pub(crate) use bundle::{Bundle, along};
 pub(crate) use column::{Column, TINY};
-pub(crate) use ladder::{BATCH, Ladders, heads, solve_batch, solve_ladder, solve_ladders, substitute, substituted};
-pub(crate) use lanes::{can_run, needs_avx2, uses_avx2};
+pub(crate) use ladder::{BATCH, Ladders, heads, solve_batch, solve_ladder, solve_ladders, substituted};
+#[cfg(test)]
+pub(crate) use lanes::MOST_LANES;
+pub(crate) use lanes::{can_run, needs_avx2, uses_avx2, uses_avx512};
 pub(crate) use layers::Layers;
 pub(crate) use marks::Marks;
 pub(crate) use plan::Band;

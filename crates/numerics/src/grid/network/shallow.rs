@@ -85,7 +85,7 @@ impl<const N: usize> Shallows<'_, N> {
 
     /// Copies some columns from the `first` on.
     #[inline(always)]
-    pub fn copy_to(&self, first: usize, columns: &mut [Column<N>]) {
+    pub fn copy_to<const LANES: usize>(&self, first: usize, columns: &mut [Column<N>]) {
         along!(columns.len(), |at| at.set(columns, self.of(at.after(first))));
     }
 

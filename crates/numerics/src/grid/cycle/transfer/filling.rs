@@ -76,6 +76,7 @@ fn round<const N: usize, const W: usize>(weights: &mut [Column<N, W>]) -> Column
 }
 
 vectorised! {
+    across:
     fn fill<const N: usize>(p: &mut Transfer<N>, fine: &Plan, present: &[Layers], coarsening: &Coarsening<N>, shape: &Shape) {
         let (level, within, [down, across]) = (fine.spacing.ilog2(), fine.spacing - 1, shape.reach());
         let empty = Square { fine: [p.fine as u32; 4], weights: [Column::<N>::ZERO; 8], present: Layers(0) };

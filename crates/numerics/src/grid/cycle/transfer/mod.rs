@@ -108,14 +108,21 @@ impl<const N: usize> Transfer<N> {
 
     #[inline(always)]
     fn weights_of(&self, strip: &Strip) -> [&[Column<N>]; 4] {
-        let of = |k: usize| &self.weights[k][strip.squares()];
+        let of = |k: usize| &self.weights[k][strip.first as usize..][..strip.length as usize];
         [of(0), of(1), of(2), of(3)]
     }
 
     /// Sets the two fine bands of a coarse one to `P coarse`, or adds that to them. `fine` has the columns from the `first` on, and
     /// ends with one for the void.
     #[inline(always)]
-    fn prolong(&self, band: usize, coarse: &[Column<N>], fine: &mut [Column<N>], first: usize, adds: bool) {
+    fn prolong<const LANES: usize>(
+        &self,
+        band: usize,
+        coarse: &[Column<N>],
+        fine: &mut [Column<N>],
+        first: usize,
+        adds: bool,
+    ) {
         let (strips, listed) = self.parts(2 * band..2 * band + 2);
         let void = fine.len().checked_sub(1).expect("there is a void");
         let within = |i: u32| (i as usize).wrapping_sub(first).min(void);
@@ -126,7 +133,7 @@ impl<const N: usize> Transfer<N> {
             let (weights, starts) = (self.weights_of(strip), strip.fine.map(within));
             let corners = [strip.corners(0, 0), strip.corners(0, 1), strip.corners(1, 0), strip.corners(1, 1)];
             along!(strip.length as usize, |at| {
-                fetch(coarse, corners[2 + at.0 % 2][0] + at.0 / 2 + 2 * AHEAD);
+                written_out!([0, 1], |k| fetch(coarse, corners[2][k] + at.first() / 2 + 2 * AHEAD));
                 let (a, b) = (at.zipped(coarse, corners[0]), at.zipped(coarse, corners[1]));
                 let (c, d) = (at.zipped(coarse, corners[2]), at.zipped(coarse, corners[3]));
                 let Weights { sums, east, south, middle } = Weights::read(at, weights);
@@ -201,7 +208,7 @@ struct Weights<const N: usize, const W: usize> {
 impl<const N: usize, const W: usize> Weights<N, W> {
     #[inline(always)]
     fn read(at: Bundle<N, W>, pairs: [&[Column<N>]; 4]) -> Self {
-        written_out!([0, 1, 2, 3], |k| fetch(pairs[k], at.0 + AHEAD));
+        written_out!([0, 1, 2, 3], |k| fetch(pairs[k], at.first() + AHEAD));
         let ((of_east, east), (of_south, south)) = (side(at.get(pairs[0])), side(at.get(pairs[1])));
         let ((of_middle, [others, last]), [second, third]) = (side(at.get(pairs[2])), at.get(pairs[3]).unpaired());
         Self {
@@ -214,12 +221,13 @@ impl<const N: usize, const W: usize> Weights<N, W> {
 }
 
 vectorised! {
+    across:
     fn set<const N: usize>(p: &Transfer<N>, band: usize, coarse: &[Column<N>], fine: &mut [Column<N>], first: usize) {
-        p.prolong(band, coarse, fine, first, false);
+        p.prolong::<LANES>(band, coarse, fine, first, false);
     }
 
     fn add<const N: usize>(p: &Transfer<N>, band: usize, coarse: &[Column<N>], fine: &mut [Column<N>]) {
-        p.prolong(band, coarse, fine, 0, true);
+        p.prolong::<LANES>(band, coarse, fine, 0, true);
     }
 
     fn restrict<const N: usize>(p: &Transfer<N>, strips: &[Strip], listed: &[Listed<N>], fine: &[Column<N>], first: usize, coarse: &mut [Column<N>]) {
@@ -232,7 +240,8 @@ vectorised! {
             // What a square gives to the corners at its end is added with the next square's.
             let mut carried = [Column::<N>::all(-0.0); 2];
             along!(count, |at| {
-                written_out!([0, 1, 2, 3], |k| fetch(fine[k], at.0 + 4 * AHEAD));
+                written_out!([0, 1, 2, 3], |k| fetch(fine[k], at.first() + 4 * AHEAD));
+                written_out!([0, 1], |k| fetch(coarse, edges[1][k] + at.first() / 2 + 2 * AHEAD));
                 let Weights { sums, east, south, middle } = Weights::read(at, weights);
                 let corner = at.get(fine[0]) * at.after(strip.first as usize).ones(&p.present);
                 let (of_east, of_south, of_middle) = (at.get(fine[1]) * sums[0], at.get(fine[2]) * sums[1], at.get(fine[3]) * sums[2]);

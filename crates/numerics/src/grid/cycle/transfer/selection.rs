@@ -132,6 +132,7 @@ fn falls_short<const N: usize, const W: usize>(pair: Column<N, W>) -> bool {
 }
 
 vectorised! {
+    across:
     fn sums<const N: usize>(p: &Transfer<N>) -> Exceptions<N> {
         let mut sums = Vec::new();
         for (strip, k) in p.strips.iter().flat_map(|strip| (0..3).map(move |k| (strip, k))) {
