@@ -6,7 +6,7 @@
 use super::{
     Coarsening, Rim,
     choice::{CORNERS, SIDES, Status},
-    element::{Element, room_for},
+    element::{ANY, Element, room_for},
 };
 use crate::grid::{
     Shape,
@@ -158,14 +158,14 @@ vectorised! {
         // Each link starts from the column's own weights, which come last.
         room.resize(room.len().max(room_for(parents.len()) + parents.len()), Column::ZERO);
         macro_rules! sum {
-            ($count:expr) => {{
+            ($count:expr, $known:expr) => {{
                 let (room, ours) = room[..room_for($count) + $count].split_at_mut(room_for($count));
                 room.fill(Column::ZERO);
                 (0..$count).for_each(|k| ours[k] = *weights.get(k).unwrap_or(&Column::ZERO));
-                let mut element = Element::new($count, room);
-                element.add_upright(weights, |k| present[own[k] as usize].ones(), deficits.get(i), upright[0], upright[1]);
+                let mut element = Element::<N, { $known }>::new($count, room);
+                element.add_upright(weights, |k| present[own[k] as usize], deficits.get(i), upright[0], upright[1]);
                 for &(j, conductance) in &*links {
-                    element.differences.copy_from_slice(ours);
+                    element.start_link(ours);
                     for (parent, weight) in p.row(j) {
                         element.differences[numbers[parent] as usize] -= weight;
                     }
@@ -175,12 +175,11 @@ vectorised! {
         }
         // Loops of a few turns are far quicker if their number is known, but wide columns would take too long to compile so.
         match parents.len() {
-            2 if const { N <= 8 } => sum!(2),
-            3 if const { N <= 8 } => sum!(3),
-            4 if const { N <= 8 } => sum!(4),
-            5 if const { N <= 8 } => sum!(5),
-            6 if const { N <= 4 } => sum!(6),
-            count => sum!(count),
+            2 if const { N <= 8 } => sum!(2, 2),
+            3 if const { N <= 8 } => sum!(3, 3),
+            4 if const { N <= 8 } => sum!(4, 4),
+            5 if const { N <= 4 } => sum!(5, 5),
+            count => sum!(count, ANY),
         }
     }
 
@@ -212,7 +211,7 @@ fn add_any_column<const N: usize>(
 ) {
     sum_element(elements, i, upright);
     let Elements { coarsening, room, parents, .. } = elements;
-    let (element, own) = (Element::new(parents.len(), room), coarsening.p.parents_of(i));
+    let (element, own) = (Element::<N, ANY>::new(parents.len(), room), coarsening.p.parents_of(i));
     for (k, &a) in parents.iter().enumerate() {
         sum.add_upright(a as usize, element.ground[k], element.below[k]);
         for (l, &b) in parents[..k].iter().enumerate() {
@@ -269,7 +268,7 @@ impl<'a, const N: usize> Elements<'a, N> {
     #[inline(always)]
     fn begin<const D: usize, const P: usize>(
         &self,
-        element: &mut Element<N>,
+        element: &mut Element<N, P>,
         a: Stencils<N, D>,
         i: usize,
     ) -> ([usize; P], [Column<N>; P]) {
@@ -277,7 +276,7 @@ impl<'a, const N: usize> Elements<'a, N> {
         let (parents, weights) =
             (std::array::from_fn(|k| parents[k] as usize), weights.as_array().expect("it is regular"));
         let present = parents.map(|parent| self.present[parent]);
-        element.add_upright(weights, |k| present[k].ones(), self.coarsening.deficits.get(i), a.ground[i], a.below[i]);
+        element.add_upright(weights, |k| present[k], self.coarsening.deficits.get(i), a.ground[i], a.below[i]);
         (parents, *weights)
     }
 
@@ -291,10 +290,10 @@ impl<'a, const N: usize> Elements<'a, N> {
     #[inline(always)]
     fn add_side<const D: usize>(&self, whole: &mut Whole<N>, a: Stencils<N, D>, i: usize, is_level: bool) {
         let (mut room, ends) = ([Column::ZERO; room_for(2)], if is_level { [WEST, EAST] } else { [NORTH, SOUTH] });
-        let mut element = Element::new(2, &mut room);
+        let mut element = Element::<N, 2>::new(2, &mut room);
         let (parents, weights) = self.begin::<D, 2>(&mut element, a, i);
         written_out!([0, 1], |end| {
-            element.differences.copy_from_slice(&weights);
+            element.start_link(&weights);
             element.differences[end] -= self.present[parents[end]].ones();
             element.add_link(self.coarsening.deficits.get(i), a.towards(i, ends[end]));
         });
@@ -306,25 +305,25 @@ impl<'a, const N: usize> Elements<'a, N> {
     #[inline(always)]
     fn add_middle<const D: usize>(&self, whole: &mut Whole<N>, a: Stencils<N, D>, i: usize) {
         let (mut room, Coarsening { p, deficits, .. }) = ([Column::ZERO; room_for(4)], self.coarsening);
-        let mut element = Element::new(4, &mut room);
+        let mut element = Element::<N, 4>::new(4, &mut room);
         let (parents, weights) = self.begin::<D, 4>(&mut element, a, i);
         let side = |k: usize| a.beside(i)[SIDES[k].0] as usize;
         let weights_of = |k: usize| p.entries(side(k)).1;
         written_out!([0, 1, 2, 3], |k| {
-            element.differences.copy_from_slice(&weights);
+            element.start_link(&weights);
             written_out!([0, 1], |end| element.differences[SIDES[k].1[end]] -= weights_of(k)[end]);
             element.add_link(deficits.get(i) - deficits.get(side(k)), a.towards(i, SIDES[k].0));
         });
         if D == EIGHT {
             written_out!([0, 1, 2, 3], |k| {
-                element.differences.copy_from_slice(&weights);
+                element.start_link(&weights);
                 element.differences[k] -= self.present[parents[k]].ones();
                 element.add_link(deficits.get(i), a.towards(i, CORNERS[k]));
             });
             written_out!(
                 [(0, 1, SOUTH_WEST), (0, 2, SOUTH_EAST), (1, 3, SOUTH_EAST), (2, 3, SOUTH_WEST)],
                 |(from, to, way)| {
-                    element.differences.fill(Column::ZERO);
+                    element.start_link(&[Column::ZERO; 4]);
                     written_out!([0, 1], |end| element.differences[SIDES[from].1[end]] = weights_of(from)[end]);
                     written_out!([0, 1], |end| element.differences[SIDES[to].1[end]] -= weights_of(to)[end]);
                     element.add_link(deficits.get(side(from)) - deficits.get(side(to)), a.towards(side(from), way));

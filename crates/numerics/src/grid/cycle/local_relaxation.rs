@@ -6,7 +6,7 @@
 
 use super::{Finest, Restricted, finest::add_products};
 use crate::grid::{
-    network::{Column, Marks, along, solve_ladders, substituted},
+    network::{Column, Marks, along, fetch, solve_ladders, substituted},
     vectorised,
 };
 
@@ -18,6 +18,9 @@ const MARGIN: usize = 3;
 /// Its solve ends after so many steps, or once this part of the squared residual is left.
 const MOST_STEPS: usize = 20;
 const ENOUGH: f64 = 1e-3;
+
+/// The links of so many columns are on their way from memory, as a region grows.
+const AHEAD: usize = 6;
 
 const OUTSIDE: u32 = u32::MAX;
 /// One column in so many is counted, to tell what is outstanding.
@@ -54,24 +57,24 @@ impl<const N: usize> Finest<N> {
         let region = self.region(seeds, held);
         let z = solve(&region, r);
         // Where each column whose residual will change has its present one, counting from 1.
-        let (mut numbers, mut touched, mut before) = (vec![0; self.runs.len() + 1], Vec::new(), vec![Column::ZERO]);
+        let (mut numbers, mut before) = (vec![0; self.runs.len() + 1], vec![Column::ZERO]);
+        let mut marks = Marks::none(self.runs.len());
         for i in region.columns.iter().chain(region.beside.as_flattened()).map(|&i| i as usize) {
             if i < self.runs.len() && numbers[i] == 0 {
                 numbers[i] = before.len() as u32;
                 before.push(r[i]);
-                touched.push(i);
+                marks.0[i] = 1;
             }
         }
         apply(self, &region, z, x, r);
         let mut lost = [0.0; N];
-        for (&i, before) in touched.iter().zip(&mut before[1..]) {
-            if self.owns(i) {
-                (*before - r[i]).add_products(*before + r[i], &mut lost);
-            }
-            *before = r[i] - *before;
+        for i in self.own.iter().flat_map(|own| marks.stretches(own.clone())).flatten() {
+            let before = before[numbers[i] as usize];
+            (before - r[i]).add_products(before + r[i], &mut lost);
         }
-        let mut marks = Marks::none(self.runs.len());
-        touched.iter().for_each(|&i| marks.0[i] = 1);
+        for i in marks.stretches(0..self.runs.len()).flatten() {
+            before[numbers[i] as usize] = r[i] - before[numbers[i] as usize];
+        }
         restrict(self, (&marks, &numbers), &before, restricted);
         lost.iter().sum()
     }
@@ -81,8 +84,12 @@ impl<const N: usize> Finest<N> {
         seeds.iter().chain(held).for_each(|&i| numbers[i as usize] = 0);
         let (mut queue, mut found) = (seeds, [Vec::new(), Vec::new()]);
         for distance in (0..=MARGIN).rev() {
-            for i in std::mem::take(&mut queue) {
-                let Some((colour, beside)) = self.runs.beside(i as usize) else { continue };
+            let front = Vec::from_iter(queue.drain(..).filter_map(|i| Some((i, self.runs.beside(i as usize)?))));
+            for (k, &(i, (colour, beside))) in front.iter().enumerate() {
+                if let Some(&(i, (_, [_, west, _, north]))) = front.get(k + AHEAD) {
+                    [i, west, north].into_iter().for_each(|i| fetch(self.edges.as_chunks::<2>().0, i as usize));
+                    fetch(&self.below, i as usize);
+                }
                 let links =
                     [(i, 0), (beside[1], 0), (i, 1), (beside[3], 1)].map(|(i, k)| self.edges[2 * i as usize + k]);
                 let void = self.runs.len() as u32;

@@ -23,8 +23,8 @@ struct Outlet<const N: usize> {
 pub(super) struct Border<const N: usize>(Vec<Outlet<N>>);
 
 impl<const N: usize> Border<N> {
-    /// The interpolations go from the finest level to the coarsest.
-    pub fn new(shape: &Shape, a: &Network<N>, interpolations: &[Interpolation<N>]) -> Self {
+    /// It must then [descend](Self::descend) to the coarsest level.
+    pub fn new(shape: &Shape, a: &Network<N>) -> Self {
         let (places, mut outlets) = (&a.plan.places, Vec::new());
         // Of a face's two cells, the later is the one on the line.
         for later in shape.near_border(places, 0) {
@@ -32,12 +32,30 @@ impl<const N: usize> Border<N> {
             for (earlier, edge) in a.edges_of(later).filter(|&(j, _)| places[j] < places[later]) {
                 if shape.owns(places[earlier]) != is_own {
                     let (inside, outside) = if is_own { (later, earlier) } else { (earlier, later) };
-                    let outlet = |(coarse, weights)| Outlet { inside, outside, edge, coarse, weights };
-                    outlets.extend(ancestors(interpolations, later).into_iter().map(outlet));
+                    outlets.push(Outlet { inside, outside, edge, coarse: later, weights: Column::ONE });
                 }
             }
         }
         Self(outlets)
+    }
+
+    /// Hands each face's flow on to the next level.
+    pub fn descend(&mut self, p: &Interpolation<N>) {
+        let mut coarser: Vec<Outlet<N>> = Vec::with_capacity(2 * self.0.len());
+        for of_face in self.0.chunk_by(|a, b| a.edge == b.edge) {
+            let first = coarser.len();
+            for (child, (coarse, step)) in
+                of_face.iter().flat_map(|child| p.row(child.coarse).map(move |it| (child, it)))
+            {
+                let weights = Column::by_layer(|k| child.weights.0[k] * step.0[k]);
+                match coarser[first..].iter_mut().find(|known| known.coarse == coarse) {
+                    Some(known) => known.weights = Column::by_layer(|k| known.weights.0[k] + weights.0[k]),
+                    None => coarser.push(Outlet { coarse, weights, ..*child }),
+                }
+            }
+        }
+        coarser.shrink_to_fit();
+        self.0 = coarser;
     }
 
     pub fn add_outflow(&self, coarsest: &mut [[f64; N]], edges: &[Column<N>], x: &[[f64; N]]) {
@@ -58,20 +76,4 @@ vectorised! {
             }
         }
     }
-}
-
-/// One row of the product of the interpolations.
-fn ancestors<const N: usize>(interpolations: &[Interpolation<N>], column: usize) -> Vec<(usize, Column<N>)> {
-    interpolations.iter().fold(vec![(column, Column::ONE)], |row, p| {
-        let mut coarser: Vec<(usize, Column<N>)> = Vec::new();
-        for (child, weight) in row {
-            for (parent, step) in p.row(child) {
-                match coarser.iter_mut().find(|(known, _)| *known == parent) {
-                    Some((_, sum)) => *sum = Column::by_layer(|k| sum.0[k] + weight.0[k] * step.0[k]),
-                    None => coarser.push((parent, Column::by_layer(|k| weight.0[k] * step.0[k]))),
-                }
-            }
-        }
-        coarser
-    })
 }

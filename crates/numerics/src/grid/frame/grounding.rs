@@ -176,7 +176,7 @@ vectorised! {
     ) -> Marks {
         let (Grounding { built, has_changed, coarser, .. }, Room { ladders, sums, .. }) = (grounding, room);
         let (ground, built, ledger) = (finest.ground.view(), built.view(), &mut coarser[0]);
-        let mut changed = Marks::none(restricted[0].len() - 1);
+        let mut changed = Marks::none(finest.p.coarse);
         for pair in (0..finest.p.bands()).filter(|&pair| has_changed.any(finest.runs.columns_of(pair))) {
             let columns = finest.runs.columns_of(pair);
             ladders.resize(columns.len());
@@ -198,7 +198,7 @@ vectorised! {
         }
         has_changed.0.fill(0);
 
-        let (selections, parents) = (finest.p.select(&changed, false), Vec::from_iter(changed.stretches()));
+        let (selections, parents) = (finest.p.select(&changed, false), Vec::from_iter(changed.stretches(0..finest.p.coarse)));
         for ((selection, extra), restricted) in std::hint::black_box(&selections[..]).chunks(1).zip(&mut ledger.extra).zip(restricted) {
             sum_afresh((&finest.p, selection), &parents, sums, #[inline(always)] |first, room| {
                 along!(room.len(), |at| at.set(room, (ground.of(at.after(first)) - built.of(at.after(first))).max(Column::ZERO)));
@@ -241,7 +241,7 @@ vectorised! {
             });
             p.set_sums(pair, below.solve(columns, ladders), stays, has_changed, &mut changed);
         }
-        let (selections, parents) = (p.select(&changed, false), Vec::from_iter(changed.stretches()));
+        let (selections, parents) = (p.select(&changed, false), Vec::from_iter(changed.stretches(0..p.coarse)));
         for (extra, below) in std::hint::black_box(&extra[..]).iter().zip(&mut below.extra) {
             sum_afresh((p, &selections), &parents, sums, #[inline(always)] |first, room| extra.copy_to::<LANES>(first, room));
             parents.iter().for_each(|parents| below.set_all(parents.start, &sums[parents.clone()]));

@@ -18,10 +18,10 @@ impl Marks {
         next(&self.0[..columns.end], columns.start, 1) < columns.end
     }
 
-    /// The stretches of marked columns.
+    /// The stretches of marked columns among some.
     #[inline(always)]
-    pub fn stretches(&self) -> impl Iterator<Item = Range<usize>> {
-        stretches(&self.0, 0, 0)
+    pub fn stretches(&self, columns: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+        stretches(&self.0[..columns.end], columns.start, 0)
     }
 
     /// Those of any marks, with small gaps closed.

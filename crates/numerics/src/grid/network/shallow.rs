@@ -75,6 +75,8 @@ impl<const N: usize> Shallows<'_, N> {
 
     #[inline(always)]
     pub fn of<const W: usize>(&self, at: Bundle<N, W>) -> Column<N, W> {
+        // It is read by rows, and two of those are about so long.
+        fetch_bytes(self.values.as_ptr().wrapping_add((at.first() + 512) * self.depth), 1);
         match self.depth {
             _ if W == N => at.gather(|i| self.get(i)),
             0 => Column::ZERO,
@@ -87,11 +89,5 @@ impl<const N: usize> Shallows<'_, N> {
     #[inline(always)]
     pub fn copy_to<const LANES: usize>(&self, first: usize, columns: &mut [Column<N>]) {
         along!(columns.len(), |at| at.set(columns, self.of(at.after(first))));
-    }
-
-    /// Starts to fetch some columns.
-    #[inline(always)]
-    pub fn fetch(&self, first: usize, count: usize) {
-        fetch_bytes(self.values.as_ptr().wrapping_add(first * self.depth), size_of::<f32>() * count * self.depth);
     }
 }
