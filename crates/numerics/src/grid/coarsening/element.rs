@@ -28,11 +28,13 @@ pub(super) struct Element<'a, const N: usize, const P: usize> {
 }
 
 /// How many columns of numbers an element with so many parents needs.
+#[inline(always)]
 pub(super) const fn room_for(parents: usize) -> usize {
     3 * parents + pair(parents, 0)
 }
 
 /// The number of a pair of parents, the later first.
+#[inline(always)]
 const fn pair(a: usize, b: usize) -> usize {
     a * a.saturating_sub(1) / 2 + b
 }
@@ -40,7 +42,7 @@ const fn pair(a: usize, b: usize) -> usize {
 /// The body for each parent, or each pair with the later first. Unless `P` is [`ANY`] it is written out, and the element can stay in registers.
 macro_rules! each {
     ($count:expr, |$a:ident| $body:expr) => {
-        if const { P == ANY || N > 16 } {
+        if const { P == ANY || N > 8 } {
             for $a in 0..$count {
                 $body;
             }
@@ -49,7 +51,7 @@ macro_rules! each {
         }
     };
     ($count:expr, |$a:ident, $b:ident| $body:expr) => {
-        if const { P == ANY || N > 16 } {
+        if const { P == ANY || N > 8 } {
             for $a in 1..$count {
                 for $b in 0..$a {
                     $body;

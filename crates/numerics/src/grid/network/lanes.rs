@@ -4,6 +4,7 @@
 //! [needs](needs_avx2) it. Every instruction here rounds as the plain arithmetic does.
 
 /// Whether columns of this width are written in AVX2. The widest is not, so that every processor has a width for any model.
+#[inline(always)]
 pub(crate) const fn needs_avx2(width: usize) -> bool {
     cfg!(target_arch = "x86_64") && width.is_multiple_of(8) && width < 64
 }
@@ -55,6 +56,7 @@ pub(crate) fn can_run(width: usize) -> bool {
 }
 
 /// How many layers a vector holds in columns of a width, if they are written in vectors.
+#[inline(always)]
 pub(super) const fn lanes(width: usize) -> usize {
     if needs_avx2(width) { 8 } else { 4 }
 }

@@ -82,12 +82,13 @@ impl Plan {
         let groups = Vec::from_iter(places.iter().map(|&place @ [row, column]| {
             let is_extra = (row | column) & (spacing - 1) != 0;
             let colour = if is_extra { 2 } else { ((row >> level) + (column >> level) + 1) % 2 };
-            4 * ((row >> level) - first) + if shape.is_on_ring(place) { 3 } else { colour }
+            // A row of the ring goes by colour too, so that its columns lie in runs.
+            6 * ((row >> level) - first) + if shape.is_on_ring(place) { 3 + colour } else { colour }
         }));
-        let mut starts = vec![0_u32; 4 * ((shape.reach()[0].end() >> level) - first + 1) as usize + 1];
+        let mut starts = vec![0_u32; 6 * ((shape.reach()[0].end() >> level) - first + 1) as usize + 1];
         groups.iter().for_each(|&group| starts[group as usize + 1] += 1);
         (1..starts.len()).for_each(|group| starts[group] += starts[group - 1]);
-        let bands = starts.array_windows().step_by(4).copied().map(Band).collect();
+        let bands = starts.array_windows().step_by(6).map(|&[a, b, c, d, _, _, end]| Band([a, b, c, d, end])).collect();
         let mut ordered = vec![[0; 2]; places.len()];
         let number = |(&place, group): (&Place, u32)| {
             let next = &mut starts[group as usize];

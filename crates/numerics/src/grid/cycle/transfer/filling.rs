@@ -83,6 +83,8 @@ vectorised! {
         let number = |x: u32| ((x - across.start()) >> (level + 1)) as usize;
         let (mut row, mut listed, places) = (vec![empty; number(*across.end()) + 1], [Vec::new(), Vec::new()], &coarsening.plan.places[..]);
         let is_corner = |&i: &u32| (places[i as usize][0] | places[i as usize][1]) & (2 * within + 1) == 0;
+        // Only the finest level's residual is restricted in two parts, and the others' strips are better whole.
+        let is_in_tile = |place| level == 0 && shape.owns(place);
         let corners_of = |band: usize| {
             let mut corners = vec![places.len() as u32; number(*across.end()) + 2];
             let all = coarsening.plan.band(band).all();
@@ -115,7 +117,7 @@ vectorised! {
                         weights.clone_into(&mut fractions);
                         let root = round(&mut fractions);
                         for (&coarse, fraction) in parents.iter().zip(&fractions) {
-                            listed[usize::from(shape.owns(place))].push(Listed { fine: i as u32, coarse, pair: fraction.paired(root) });
+                            listed[usize::from(is_in_tile(place))].push(Listed { fine: i as u32, coarse, pair: fraction.paired(root) });
                         }
                     }
                 }
@@ -123,7 +125,7 @@ vectorised! {
             weights_in_order.clear();
             for (is_own, listed) in [false, true].into_iter().zip(&mut listed) {
                 for ((k, square), x) in row.iter_mut().enumerate().zip(across.clone().step_by(2 << level)) {
-                    if square.fine != empty.fine && shape.owns([top, x]) == is_own {
+                    if square.fine != empty.fine && is_in_tile([top, x]) == is_own {
                         p.push(p.weights[0].len() + weights_in_order.len(), square, [[upper[k], upper[k + 1]], [lower[k], lower[k + 1]]]);
                         weights_in_order.push(square.weights);
                         *square = empty;

@@ -51,7 +51,8 @@ pub(crate) struct Transfer<const N: usize> {
     /// A bit for each cell of each square's corner, which is set if the cell is there.
     present: Vec<u8>,
     listed: Vec<Listed<N>>,
-    /// Each coarse band is in two *parts*: the overlap, and then the tile. This is where each starts, in the strips and in the list.
+    /// Each coarse band is in two *parts*: the overlap, and then the tile. Below the finest level all is in the first.
+    /// This is where each starts, in the strips and in the list.
     starts: Vec<[u32; 2]>,
     /// How many columns the two levels have.
     fine: usize,
