@@ -5,7 +5,8 @@
 //! series.
 //!
 //! Most columns are *regular*: one on a line follows just the two corners at its ends, and one in the middle of a square
-//! whose four sides are regular follows just its four corners. Their sums are written out, with no search.
+//! whose four sides are regular follows just its four corners. Their sums are written out, with no search. A side may have listed
+//! links and still be regular, if they all leave its line.
 
 use super::{
     Interpolation,
@@ -209,7 +210,9 @@ impl<const N: usize> Chooser<'_, N> {
         if may_stay && (weights.is_adrift(self.present[i], status == Status::Regular) || weights.drags(&self.a.below)) {
             self.keep(i);
         } else {
-            let is_used = |parent: &&Parent<N>| status == Status::Regular || Column::ZERO.falls_below(parent.weight);
+            // One with no weight at all keeps its parents, since interpolation sets only the columns that have some.
+            let keeps_all = status == Status::Regular || !weights.deficit.falls_below(Column::ONE);
+            let is_used = |parent: &&Parent<N>| keeps_all || Column::ZERO.falls_below(parent.weight);
             self.p.set_row(
                 i,
                 weights.parents.as_ref().iter().filter(is_used).map(|parent| (parent.column, parent.weight)),

@@ -55,14 +55,9 @@ impl<const N: usize, const W: usize> Bundle<N, W> {
                 let left =
                     end.checked_sub(first).filter(|&left| left >= if Self::IS_MASKED { 1 } else { Self::COLUMNS })?;
                 let count = if Self::IS_MASKED { left.min(Self::COLUMNS) } else { Self::COLUMNS };
-                Some(Self {
-                    first: {
-                        first += Self::COLUMNS;
-                        first - Self::COLUMNS
-                    },
-                    count,
-                    end,
-                })
+                let bundle = Self { first, count, end };
+                first += Self::COLUMNS;
+                Some(bundle)
             },
         )
     }

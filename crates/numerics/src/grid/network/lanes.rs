@@ -1,7 +1,7 @@
 //! Columns in explicit vector instructions. Left to itself, the compiler breaks up half of all arithmetic that has a shift in it.
 //!
 //! A column's width decides which instructions it uses, so a processor without AVX2 must never be given a width that
-//! [needs](needs_avx2) it. Every instruction here rounds as the plain arithmetic does.
+//! [needs](needs_avx2) it. Only [bundles](super::Bundle) use AVX-512. Every instruction here rounds as the plain arithmetic does.
 
 /// Whether columns of this width are written in AVX2. The widest is not, so that every processor has a width for any model.
 #[inline(always)]
