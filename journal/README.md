@@ -39,6 +39,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [frame-set-up.md](frame-set-up.md) | What its set-up and its cycle cost, for any number of layers |
 | [frame-instructions.md](frame-instructions.md) | Fixed neighbours, regular squares and explicit vectors, and why its cycle hardly gained |
 | [lean-frames.md](lean-frames.md) | Scanning only the layers that switch, 16-bit levels, the cost of a narrow column, and admission's estimate |
+| [vectors-across-columns.md](vectors-across-columns.md) | Filling the lanes for one or two layers with the same layout, AVX-512, and the extra columns of stretched cells |
 | [layered-grids.md](layered-grids.md) | The stencils that came before it, and the weights that it kept |
 | [slow-places.md](slow-places.md) | Why some seeds were slow, and sweeps by residual |
 | [algebraic-multigrid.md](algebraic-multigrid.md) | The cycle for any matrix |
