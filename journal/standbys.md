@@ -46,6 +46,7 @@ A lead's successors have all joined 1.8 s after its silence, and the rest is [N9
 - **Hot standbys for every change of home.** A relieved host had under half of an even share, was given blocks back, and spent ten seconds on their standbys while its own stood still: 37 s for 19. Measured paces now overrule idle speeds until the job ends.
 - **Moving blocks as a run ends.** Those whose standbys were not ready were set up at the next run's start, which we took to be why one calm night began 0.3 s late. They now wait for that start, and are set up meanwhile.
 - **Setting up under the last job's right-hand side.** A generated one is deleted a second after its job, when half of the standbys had begun.
+- **Counting all set-ups after a loss, in the scene that shows successors to need none.** It found 5 for 0 once other changes were merged. A trace showed that relief had just moved those five blocks. The scene now has six machines for four, so that there is no relief, and still demands 0.
 
 ## What is left
 

@@ -94,9 +94,15 @@ pub fn simulate_crowd(seed: u64) -> Result<Statistics, Breach> {
     match tell(Limits::USUAL.story, true, 0) {
         Err(breach) if breach.evidence.starts_with(OVERDUE) => {
             let (mut in_storms, mut in_peace) = (Statistics::default(), Duration::ZERO);
-            for delay_ms in 0..5 {
-                in_storms.include(tell(2 * Limits::USUAL.story, true, delay_ms)?);
-                in_peace += tell(2 * Limits::USUAL.story, false, delay_ms)?.simulated;
+            // Each story takes most of a minute.
+            let pair = |delay_ms| [true, false].map(|has_faults| tell(2 * Limits::USUAL.story, has_faults, delay_ms));
+            let pairs = std::thread::scope(|scope| {
+                [0, 1, 2, 3, 4].map(|delay_ms| scope.spawn(move || pair(delay_ms))).map(|thread| thread.join())
+            });
+            for pair in pairs {
+                let [stormy, peaceful] = pair.expect("a story catches its own panics");
+                in_storms.include(stormy?);
+                in_peace += peaceful?.simulated;
             }
             let times = format!("five stories took {:.0?}, and {in_peace:.0?} in peace", in_storms.simulated);
             tracing::info!("RETRIAL: {times}");

@@ -46,14 +46,15 @@ impl Nights<'_> {
     }
 }
 
-/// Four machines share 144 blocks. The scene begins as their first night ends.
+/// The machines share 144 blocks. The scene begins as their first night ends.
 fn play<T: 'static>(
     seed: u64,
+    machines: usize,
     model: &str,
     scene: impl AsyncFn(&Nights, &mut Dice) -> Result<T, Breach> + 'static,
 ) -> T {
     let (mut dice, model) = (Dice::new(seed), format!("{model},seed={seed}"));
-    let (sites, task, quick) = (vec![vec![(1, 1.0); 4]], Duration::from_millis(10), Duration::from_micros(200));
+    let (sites, task, quick) = (vec![vec![(1, 1.0); machines]], Duration::from_millis(10), Duration::from_micros(200));
     let (usual, checkpoint_interval) = (Fleet::draw(&mut dice), Duration::from_secs(600));
     let fleet =
         Fleet { sites, task, threads: &[2], mishaps: 0.0, reaction: quick, sync: quick, checkpoint_interval, ..usual };
@@ -73,14 +74,15 @@ fn play<T: 'static>(
 
 const BASIN: &str = "basin:side=192";
 
+/// Six machines have too few blocks each for relief, whose moves would be counted too.
 #[test]
 fn successors_need_no_set_up_unless_memory_is_too_short_for_standbys() {
     let set_ups = |input: fn(Node, u64) -> Option<Input>| {
-        play(1, BASIN, async move |nights, _| {
+        play(1, 6, BASIN, async move |nights, _| {
             let simulation = nights.simulation;
             simulation.sleep(DAY).await;
             let (job, victim) = (nights.begin(2).await?, nights.follower());
-            for node in (0..4).map(Node) {
+            for node in (0..6).map(Node) {
                 let load_bytes = simulation.world().load_bytes(node);
                 input(node, load_bytes).into_iter().for_each(|input| simulation.world().tell(node, input));
             }
@@ -111,7 +113,7 @@ fn successors_need_no_set_up_unless_memory_is_too_short_for_standbys() {
 #[test]
 fn a_slow_host_sweeps_its_blocks_until_their_standbys_have_caught_up() {
     for day in [Duration::ZERO, DAY] {
-        play(2, BASIN, async move |nights, _| {
+        play(2, 4, BASIN, async move |nights, _| {
             let simulation = nights.simulation;
             simulation.sleep(day).await;
             let (job, victim) = (nights.begin(1).await?, nights.follower());
@@ -137,7 +139,7 @@ fn a_slow_host_sweeps_its_blocks_until_their_standbys_have_caught_up() {
 fn nights_with_standbys_are_certified_in_a_storm_while_machines_slow_by_turns() {
     let seeds = std::env::var("FREEWHEEL_STORMS").map_or(2, |count| count.parse().expect("it is a number"));
     for seed in 0..seeds {
-        play(seed, [BASIN, "wetland:side=192"][seed as usize % 2], async |nights, dice| {
+        play(seed, 4, [BASIN, "wetland:side=192"][seed as usize % 2], async |nights, dice| {
             let (simulation, mut last) = (nights.simulation, None);
             simulation.sleep(dice.seconds(0.3, 10.0)).await;
             let weather = storm(simulation, dice.fork()).1;
