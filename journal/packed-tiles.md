@@ -50,6 +50,8 @@ With `MIMALLOC_PURGE_DELAY=0` the peak was 500, but the kernel took 1.2 µs a ce
 
 ## Wrong guesses
 
+- **That old tiles need only open.** A model is known by the hashes of its blocks, so after an upgrade a repeated load was refused, and lost blocks could not be restored. An independent test found it. A layout now says whether its tiles are packed,
+  and a model that was stored plain is made plain again. The gallery's always are. The estimate's new fields also stood within the legend at first, where postcard would have misread every older layout.
 - **That skipping the absent cover would halve the scans.** Faces, drifts and slopes fell by a third, and unpacking rows took it back. A ragged cover with 11% of the cells meets about 45% of the stretches whose slopes are kept.
 - **That a random read of a packed array is nearly free.** With one path for all forms the province's set-up and strays took 20 to 60% longer. A plain array now has a path of its own, and the province's faces stay plain.
 - **That the job's memory was the sweeps'.** One cell at rest made the tally build 16 bytes a column of neighbours for good, and the search for dry wells opened and checked every block again.

@@ -192,6 +192,11 @@ impl Packed {
         self.part(0..self.len())
     }
 
+    /// The same numbers, kept as they are.
+    pub fn unpacked(&self) -> Self {
+        Self::of_plain(self.to_slab())
+    }
+
     pub fn to_slab(&self) -> Slab<f64> {
         if self.is_plain() { self.plain.clone() } else { self.whole().into_owned().into() }
     }

@@ -84,6 +84,8 @@ pub struct Layout {
     /// What tells a kind that is not built in from another of its name.
     #[serde(default, deserialize_with = "if_stored")]
     pub specimens: crate::kind::Specimens,
+    #[serde(default, deserialize_with = "if_stored")]
+    pub contents: crate::Contents,
 }
 
 /// A layout of formats 2 to 6 ends after its blocks, or a byte later.

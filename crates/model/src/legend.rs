@@ -28,12 +28,25 @@ pub struct Bulk {
     pub tables: u32,
     /// See [`Census::ragged_part`](crate::Census::ragged_part).
     pub ragged_part: f32,
+}
+
+/// What the tiles of a model from a store hold, and how. It is apart from [`Bulk`] since a stored layout can grow only at its end.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Contents {
+    /// Whether their arrays are [packed](crate::groundwater::Packed). A model is known by the hashes of its blocks, so one that was stored
+    /// up to format 11 is always made plain again, and so is one from the gallery.
+    pub are_packed: bool,
     /// See [`Census::absent_part`](crate::Census::absent_part).
-    #[serde(default)]
     pub absent_part: f32,
     /// How many rivers, drains, general heads and plants a column has, in a sample. A small model is not sampled.
-    #[serde(default)]
     pub boundaries: Option<f32>,
+}
+
+/// The rest follows from the store, as a legend does.
+impl PartialEq for Contents {
+    fn eq(&self, other: &Self) -> bool {
+        self.are_packed == other.are_packed
+    }
 }
 
 /// Evenly spaced centres.

@@ -1,7 +1,7 @@
 //! The rows of a grid as the tile of an aquifer.
 
 use freewheel_model::{
-    BlockId, Cutting, Gallery, Patch,
+    BlockId, Cutting, Gallery, Layout, Patch,
     groundwater::{
         Beside,
         tile::{Boundary, Rows, Tile},
@@ -53,4 +53,20 @@ fn a_difference_gives_the_other_tile_in_few_bytes_and_a_damaged_one_does_no_harm
             assert_eq!(read.check_against(tile).is_ok(), read.check(&patch.within).is_ok());
         }
     }
+}
+
+#[test]
+fn a_layout_of_format_11_keeps_its_legend_and_has_its_tiles_made_plain() {
+    let model = "wetland:side=40".parse::<Gallery>().unwrap();
+    let mut layout = model.cut(&Cutting { blocks: Some(1), ..Cutting::default() }).unwrap();
+    (layout.legend.bulk.tables, layout.is_fitted, layout.contents.are_packed) = (3, true, true);
+    let [whole, newer] = [postcard::to_stdvec(&layout).unwrap(), postcard::to_stdvec(&layout.contents).unwrap()];
+    let old = postcard::from_bytes::<Layout>(whole.strip_suffix(&*newer).unwrap()).unwrap();
+    assert_eq!((old.legend.bulk.tables, old.is_fitted), (3, true));
+    assert_eq!(postcard::to_stdvec(&old.legend.bulk).unwrap().len(), 5, "a legend cannot grow");
+
+    let [plain, packed] = [&old, &layout].map(|layout| model.patch(layout, BlockId(0)));
+    let is_packed = |patch: &Patch| patch.encode().windows(6).any(|bytes| bytes == b"PACKED");
+    assert_eq!([&plain, &packed].map(is_packed), [false, true]);
+    assert!(plain.stored_tile() == packed.stored_tile());
 }

@@ -96,8 +96,8 @@ impl<'a> Footprint<'a> {
     /// The same for any unit that does as much work as so many rows.
     fn memory_for_rows(self, rows: f64, method: Method) -> u64 {
         let Layout { origin, nonlinear, .. } = self.layout;
-        let Bulk { tables, ragged_part, boundaries, .. } = self.layout.legend.bulk;
-        let of_boundaries = |usual: f32| BOUNDARY_BYTES * f64::from(boundaries.unwrap_or(usual));
+        let Bulk { tables, ragged_part } = self.layout.legend.bulk;
+        let of_boundaries = |usual: f32| BOUNDARY_BYTES * f64::from(self.layout.contents.boundaries.unwrap_or(usual));
         let in_frames = |Grid { layers, .. }| {
             let slots = if layers <= 8 { layers.next_power_of_two() } else { layers.next_multiple_of(4) };
             let second_form = if origin.is_none() { SECOND_FORM_BYTES } else { 0.0 };
@@ -138,7 +138,7 @@ impl<'a> Footprint<'a> {
 
     /// Active ones.
     fn cells_in_a_column(self, grid: Grid) -> f64 {
-        (f64::from(grid.layers) * f64::from(1.0 - self.layout.legend.bulk.absent_part)).max(1.0)
+        (f64::from(grid.layers) * f64::from(1.0 - self.layout.contents.absent_part)).max(1.0)
     }
 
     fn row_bytes(self) -> f64 {

@@ -61,11 +61,14 @@ pub trait Ground {
 
 impl Tile {
     /// The tile of these columns, whose cells have equations if their points are under `rows`. Otherwise, what is wrong with a cell.
+    ///
+    /// Unless it `is_packed`, it is stored in the very bytes of formats 6 to 11, with halves under upstream weighting too.
     pub fn assemble(
         ground: &impl Ground,
         columns: Columns,
         (layers, rows): (usize, u32),
         formulation: Formulation,
+        is_packed: bool,
     ) -> Result<Self, (At, Flaw)> {
         assert!(formulation != Formulation::Perched, "water falls freely only in an unstructured aquifer");
         let cells = layers * columns.len();
@@ -82,6 +85,7 @@ impl Tile {
             below: vec![0.0; cells],
             has_table: vec![false; layers],
             tables: vec![Default::default(); layers],
+            has_halves: formulation != Formulation::Newton || !is_packed,
             has_walls: false,
             is_near_fixed_head: vec![false; columns.len()],
             lists: Lists::default(),
@@ -102,7 +106,7 @@ impl Tile {
             tables.iter_mut().for_each(|table| table.pores = pores[table.layer * count..][..count].to_vec().into());
             Stores { elastic: elastic.into(), datum: datum.into() }
         });
-        Ok(Self {
+        let tile = Self {
             columns,
             layers,
             roles: bytes.into(),
@@ -119,7 +123,23 @@ impl Tile {
             fixed_faces: FixedFaces::in_layers(lists.fixed_faces, count),
             storage,
             ..Self::default()
-        })
+        };
+        Ok(if is_packed { tile } else { tile.unpacked() })
+    }
+
+    fn unpacked(mut self) -> Self {
+        let tables =
+            self.tables.iter_mut().flat_map(|it| [&mut it.bottom, &mut it.thickness, &mut it.half_x, &mut it.half_y]);
+        tables.chain([&mut self.east, &mut self.south, &mut self.below]).for_each(|it| *it = it.unpacked());
+        Self {
+            held: self.held.unpacked(),
+            leaks: self.leaks.unpacked(),
+            boundaries: self.boundaries.unpacked(),
+            evapotranspiration: self.evapotranspiration.unpacked(),
+            supports: self.supports.unpacked(),
+            fixed_faces: self.fixed_faces.unpacked(),
+            ..self
+        }
     }
 }
 
@@ -139,6 +159,7 @@ struct Draft<'a, G> {
     has_table: Vec<bool>,
     /// For each layer with a water table: its bottoms, its thicknesses, and its halves along y and along x if they are read.
     tables: Vec<[Vec<f64>; 4]>,
+    has_halves: bool,
     has_walls: bool,
     /// For each column, whether it or one beside it has any.
     is_near_fixed_head: Vec<bool>,
@@ -266,7 +287,7 @@ impl<G: Ground> Draft<'_, G> {
     /// At the layer's first convertible cell, which lies in this column.
     #[cold]
     fn begin_table(&mut self, layer: usize, first: usize) {
-        let halves = vec![1.0; if self.formulation == Formulation::Newton { 0 } else { self.count }];
+        let halves = vec![1.0; if self.has_halves { self.count } else { 0 }];
         self.tables[layer] = [vec![f64::NEG_INFINITY; self.count], vec![1.0; self.count], halves.clone(), halves];
         self.has_table[layer] = true;
         for column in 0..first {

@@ -152,17 +152,6 @@ impl Tile {
         (bytes.is_empty() && self.has_cells_of(&other)).then_some(other)
     }
 
-    /// The same equations, with another tile's numbers wherever they read none. Up to format 11 a tile had halves under upstream
-    /// weighting too.
-    pub fn with_unread_numbers_of(mut self, other: &Self) -> Self {
-        if self.is_upstream && self.has_cells_of(other) {
-            for (table, other) in self.tables.iter_mut().zip(&other.tables) {
-                (table.half_x, table.half_y) = (other.half_x.clone(), other.half_y.clone());
-            }
-        }
-        self
-    }
-
     fn has_cells_of(&self, other: &Self) -> bool {
         let place = |role: &u8| (*role).min(Role::Fixed as u8);
         let pairs = self.roles.iter().zip(&*other.roles);

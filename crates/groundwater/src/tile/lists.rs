@@ -31,6 +31,7 @@ trait Field<T: Default>: FromIterator<T> {
     fn value(&self, at: usize) -> Option<T>;
     fn store<'a>(&'a self, to: &mut ArrayWriter<'a>);
     fn open(from: &mut ArrayReader) -> Option<Self>;
+    fn unpack(&mut self) {}
     fn code(&mut self, wanted: &Self, coder: &mut impl Coder) -> Option<()>;
 
     /// Moves it to its records' new [places](Coder::cells).
@@ -72,6 +73,10 @@ impl Field<f64> for Packed {
 
     fn open(from: &mut ArrayReader) -> Option<Self> {
         Self::take(from)
+    }
+
+    fn unpack(&mut self) {
+        *self = self.unpacked();
     }
 
     fn code(&mut self, wanted: &Self, coder: &mut impl Coder) -> Option<()> {
@@ -131,6 +136,11 @@ macro_rules! list {
             pub fn read(from: &mut ArrayReader) -> Option<Self> {
                 let list = Self { cell: from.take()?, $($field: Field::open(from)?),+ };
                 list.is_whole().then_some(list)
+            }
+
+            pub fn unpacked(mut self) -> Self {
+                $(self.$field.unpack();)+
+                self
             }
 
             fn is_whole(&self) -> bool {

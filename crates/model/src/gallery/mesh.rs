@@ -199,6 +199,7 @@ impl Source for Mesh {
             is_adjoint: false,
             is_fitted: false,
             specimens: Default::default(),
+            contents: Default::default(),
             cut: Vec::new(),
             legend: Default::default(),
             unknowns,

@@ -180,7 +180,7 @@ impl TileRows {
                 exchange: exchange as u8,
             })
         };
-        let withdrawals = Withdrawals::from(pumps.iter().map(withdrawal).collect::<Option<Vec<_>>>()?);
+        let withdrawals = Withdrawals::from(pumps.iter().map(withdrawal).collect::<Option<Vec<_>>>()?).unpacked();
         self.tile.check_withdrawals(&withdrawals).ok()?;
         Some(Self::new(self.tile.clone(), withdrawals, self.points.clone()))
     }

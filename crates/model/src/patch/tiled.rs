@@ -122,8 +122,9 @@ impl<'a> TilePoints<'a> {
         let cells = &*self.cells;
         let depth = |it: &Place| cells[it.points.end as usize - 1] - self.grid.top(it.row, it.column) + 1;
         let size = (self.places.iter().map(depth).max().unwrap_or(0) as usize, self.stored_rows() as u32);
-        let tile = freewheel_groundwater::Tile::assemble(ground, columns, size, formulation)
-            .map_err(|(at, flaw)| refuse(at, &flaw))?;
+        let tile =
+            freewheel_groundwater::Tile::assemble(ground, columns, size, formulation, self.layout.contents.are_packed)
+                .map_err(|(at, flaw)| refuse(at, &flaw))?;
         let is_nonlinear = self.layout.nonlinear.is_some();
         let (ids, entries, terms) = Patch::parts_of_tile(
             tile,

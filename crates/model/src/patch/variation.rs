@@ -23,8 +23,7 @@ impl Variation {
     /// left to the forcing. `None` if nothing else differs.
     pub fn between(stored: &Patch, wanted: &Patch, pace: f64) -> Option<Self> {
         let (tile, _) = wanted.stored_tile().expect("only a tile is assembled");
-        let known = stored.stored_tile().map(|(known, _)| &**known);
-        let tile = &known.into_iter().fold(Tile::clone(tile), Tile::with_unread_numbers_of);
+        let known = stored.stored_tile().map(|(known, _)| known);
         if pace == 1.0 && known == Some(tile) && stored.remedy == wanted.remedy {
             return None;
         }
