@@ -15,6 +15,8 @@ busy threads as cores and the build was incremental, so times are good only as r
 
 ## What is in the product
 
+Ties have [since](water-on-borders.md) been taken out, and a leap keeps its best heads.
+
 | Change | Replaces | Gain by itself |
 | --- | --- | --- |
 | **The focus**: only squares of 4 by 4 columns that hold residual are solved | Solving the whole region, and the spots | An earlier study's: 68 rounds and 47 µs became 48 and 25 on one seed. Three of six models still took over 80 |

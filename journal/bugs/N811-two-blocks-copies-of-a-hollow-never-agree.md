@@ -11,6 +11,6 @@ Tests: `crates/iteration/tests/hard_ground.rs::four_blocks_copies_of_a_hollow_on
 **Cause.** A ring follows the top's values. Where their owner's local solves undid them, the ring was some centimetres off, in a film. That changed what fed the hollow below, and the difference between its copies kept the top's values off.
 Nor did a block leap for a well in its overlap.
 
-**Fix.** The owner ties such a point, and leaps go by the residual of the whole frame. [The journal](../real-ground-solves.md#bodies-of-water-on-borders) has what else was tried.
+**Fix.** Leaps go by the residual of the whole frame. [The journal](../real-ground-solves.md#bodies-of-water-on-borders) has what else was tried.
 
-**Cost.** A tie slows the smooth errors at its point for a few sweeps. The test ends without ties too, and a fifth sooner: their gain was seen on the drought, which no test has.
+For a while the owner also tied such a point. [On 94 windows of real ground](../water-on-borders.md) that held up as many as it helped, and it was taken out.

@@ -21,8 +21,6 @@ pub(super) enum Verdict {
 #[derive(Default)]
 pub(super) struct Progress {
     sweeps: usize,
-    /// The squared residual that the last one left.
-    latest: f64,
     /// The squared residual at the ends of the last two windows, the later first.
     marks: [f64; 2],
     /// The sum over this window of the logarithm of what each sweep left over what its news brought.
@@ -33,12 +31,6 @@ pub(super) struct Progress {
 impl Progress {
     pub fn excuse(&mut self) {
         self.sweeps += 1;
-    }
-
-    /// Whether this one sweep was stagnant by the block's own fault. The first has nothing to be compared with.
-    pub fn has_stumbled(&mut self, residual_squared: f64, news_squared: f64) -> bool {
-        let last = std::mem::replace(&mut self.latest, residual_squared);
-        last > 0.0 && residual_squared > (STAGNANT.powi(2) * last).max(UNEXPLAINED.powi(2) * news_squared)
     }
 
     pub fn judge(&mut self, residual_squared: f64, news_squared: f64) -> Verdict {
