@@ -76,3 +76,11 @@ With such a namespace staged, the test gave the same input/output error. The lab
 
 Cores of its own for each process of tests was weighed again, and left. Eight sets of four would make the run half as long again. Twelve sets of two or three would put a cluster of nine workers and three members of etcd
 on fewer cores than it can borrow now. Either changes the threads of every test, and no failure in CI has been traced to a want of cores.
+
+Then 3,150 cases ran five at a time on four cores of a machine with a load of 100 to 190, and those of hard aquifers twice more with a thread for each block. Three failed.
+
+| Failure | Cause |
+| --- | --- |
+| The deep aquifer in twelve blocks | The product: N890. It showed only with a thread for each block |
+| A hand-made upload got 410 | The coordinator changed just then, and drafts are only in its memory, as documented. The logs were lost; by reading, a starved lead gave way to its heir. The test is unchanged |
+| `test_pins.py` waited 90 s for progress, in a later run | Its workers had a tenth of a core each, and the residual was falling steadily. The test is unchanged |

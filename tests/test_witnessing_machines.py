@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from backed_up_cluster import BackedUp
 from lab import wait_until
 from one_site import OneSite
+from operated_cluster import OperatedCluster
 
 
 def test_a_sick_disk_on_each_machine_stops_nothing_if_the_voter_is_well_and_those_workers_cannot_start_the_cluster(
@@ -156,3 +157,21 @@ def test_reads_that_wait_for_a_backup_to_be_accepted_do_not_get_its_later_result
         blobs = cluster.data("worker1") / "blobs"
         wait_until(lambda: not any(blobs.glob(f"{older['snapshot']}-*")), "the room to be freed")
         assert result and files() == result
+
+
+def test_the_first_of_two_sites_keeps_most_of_the_voters_while_one_of_its_machines_is_away(tmp_path):
+    with OperatedCluster(tmp_path, "--sites=2", "--workers=4") as cluster:
+
+        def is_missed():
+            return any(
+                it["machine"] == "worker1" and not it["present"] for it in cluster.ask("GET", "/v1/cluster")["voters"]
+            )
+
+        before = cluster.voters(3)
+        assert before[:2] == ["worker0", "worker1"]
+        cluster.stop("worker1")
+        wait_until(lambda: is_missed() or cluster.voters() != before, "it to be missed")
+        # Any change of the voters that this set off comes before these changes of the catalog.
+        cluster.run("token", "add", "ada", "--role", "reader", "--out", tmp_path / "ada").json()
+        cluster.run("token", "add", "bob", "--role", "reader", "--out", tmp_path / "bob").json()
+        assert cluster.voters()[:2] == before[:2]

@@ -134,9 +134,12 @@ pub(crate) fn choose(mut candidates: Vec<(Claim, Voter)>) -> Vec<Voter> {
         sites.retain(|(_, site)| !site.is_empty());
         let (count, total) = (sites.len(), sites.iter().map(|(_, site)| site.len()).sum::<usize>());
         let has_any_the_store = sites.iter().any(|&(has_the_store, _)| has_the_store);
+        // Which of two sites may be lost must not depend on a machine that is restarting.
+        let goes_by_name = matches!(&sites[..], [(one, _), (other, _)] if one == other);
         // Of equals the last by name gives way, so that well machines always have the same shares.
         let surplus = |(has_the_store, site): &&mut (bool, Vec<(Claim, Voter)>)| {
-            (site.len(), site.last().is_some_and(|&(claim, _)| is_unwell(claim)), Reverse(*has_the_store))
+            let is_ailing = !goes_by_name && site.last().is_some_and(|&(claim, _)| is_unwell(claim));
+            (site.len(), is_ailing, Reverse(*has_the_store))
         };
         let Some((has_the_store, largest)) = sites.iter_mut().max_by_key(surplus) else { break };
         let may_have_most = count == 1 || (count == 2 && (*has_the_store || !has_any_the_store));
