@@ -6,17 +6,20 @@
 **The outcome.** With the same layout and one set of kernels they take about 0.6 of that time, or half on confined ground. The province, which waits for memory, gains next to nothing.
 
 **How it was measured.** A driver ran the real units in lockstep, so rounds repeat, and `perf` gave each function's processor time. Europe has 2 million cells and the province 3.6, in 8 blocks each.
-The machine was a virtual Intel server at a load of 100 to 140 on 32 cores, with no counters of instructions. Its speed wandered by a third, so the two builds of the table below ran **at the same time on the same cores**.
+The machine was a virtual Intel server at a load of 100 to 140 on 32 cores, with no counters of instructions. Its speed wandered by a third, so the builds of the table below ran **at the same time on the same cores**.
 The figures for single changes are of separate runs, and good to about a tenth.
 
 | ns a cell in a whole night: before, after | Building | Following the ground | Cycles | Rounds |
 | --- | --- | --- | --- | --- |
+| Europe with a water table | 3,110, 1,890 | 1,600, 680 | 3,240, 1,940 | 31, 32 |
+| The same with AVX-512 turned off | 1,900 | 630 | 2,050 | 32 |
 | Europe, confined | 810, 500 | 810, 390 | 2,630, 1,150 | 21, 17 |
 | The same with AVX-512 turned off | 500 | 380 | 1,180 | 17 |
 | The province with its water table | 219, 184 | 139, 111 | 589, 599 | 20, 20 |
 | The same with AVX-512 turned off | 176 | 111 | 626 | 20 |
 
-Copies and library code are not in those. The province's copies rose by about 20. Europe's levels hold 92 bytes a cell, beside 24 for `x` and `r`.
+India, which nothing was tuned on, takes 17 rounds for 16. Its levels were not timed before the first change.
+Copies and library code are not in those figures. The province's copies rose by about 20. Europe's levels hold 92 bytes a cell, beside 24 for `x` and `r`.
 
 ## The design
 
@@ -34,7 +37,7 @@ Shifts between layers wrap within each column, so every column gets the bits tha
 | Runs, strips and bundles in AVX2 | Cycles from 3,060 to 2,380, and following the ground from 1,510 to 800 |
 | A side whose listed links leave its line is regular; parents and links of no weight are dropped; no upright terms where a column has one cell; weights rounded in bundles | Building from 2,710 to 2,300. Irregular columns on the first coarser level fell from 52% to 30% |
 | A column with its layers in a parent at every corner needs a hold of a sixth, and not a quarter | A third of the extra columns. Confined Europe takes 17 rounds for 21 |
-| Arrays checked once for a loop, and AVX-512 with masks | The province's cycles from 685 to 615, of which **AVX-512 is only 3 to 4%** here. It was not timed on a quiet machine |
+| Arrays checked once for a loop, and AVX-512 with masks | The province's cycles from 685 to 615, of which **AVX-512 is only 3 to 5%** here. It was not timed on a quiet machine |
 | Local relaxation in bundles, and with its links fetched ahead | About 700 to 150 on confined Europe |
 | Elements summed in registers | The Galerkin sums of confined Europe from 160 to 110. An index that was not inlined had kept them on the stack, which only an incremental build may show |
 | Each level's network and weights dropped once the next is made | About 50 bytes a column less while a block builds, by count |
