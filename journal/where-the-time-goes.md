@@ -150,3 +150,8 @@ Alerts are wasteful too: in that build's cold night 4,305 of the 4,320 blocks ma
 A block's sweep took about 250 ms, or 480 ns a cell. So memory comes first, with an estimate that counts it, and the kernels' cost by the column next.
 
 The two runs cost 41 and 191 core-hours.
+
+## 3. Does real ground fit now, and what does a night take?
+
+**Question:** with packed tiles, new kernels and blocks that rest, do two billion real cells fit on the 54 machines, and are they certified? Among thousands of hard places, how long does the hardest take?
+One machine holds a twentieth of them, and has neither slow machines nor four tiers. And what do the same changes, and standbys, gain on the province beside `3ea999a3` on one fleet?
