@@ -39,6 +39,8 @@ pub struct Voter {
     pub worker: WorkerId,
     pub site: String,
     pub machine: String,
+    /// Empty if it has none, or its worker has yet to tell its lead.
+    pub rack: String,
     pub store_distance: StoreDistance,
 }
 
@@ -112,14 +114,16 @@ impl Voters {
 impl Registration {
     fn as_voter(&self) -> Option<Voter> {
         let Self { id: worker, site, machine, store_distance, .. } = self.clone();
-        Some(Voter { id: *self.voter_ids.first()?, worker, site, machine, store_distance })
+        Some(Voter { id: *self.voter_ids.first()?, worker, site, machine, rack: String::new(), store_distance })
     }
 }
 
-/// An odd number, on different machines. No site has a majority, unless it is the only one, or of two the nearer to the store.
+/// An odd number, on different machines and as far as can be in different racks. No site has a majority, unless it is the only one, or of two the nearer to the store.
 pub(crate) fn choose(mut candidates: Vec<(Claim, Voter)>) -> Vec<Voter> {
     let is_unwell = |claim: Claim| claim >= Claim::UnwellVoter;
     candidates.sort_by_cached_key(|(claim, it)| (is_unwell(*claim), it.store_distance, *claim, it.machine.clone()));
+    let mut racks = BTreeSet::new();
+    candidates.sort_by_cached_key(|(claim, it)| (is_unwell(*claim), !racks.insert((it.site.clone(), it.rack.clone()))));
     let (mut sites, mut ids) = (BTreeMap::<_, Vec<(Claim, Voter)>>::new(), BTreeSet::new());
     for (claim, voter) in candidates {
         let site = sites.entry(voter.site.clone()).or_default();
@@ -164,6 +168,7 @@ mod tests {
             worker: WorkerId::at(([10; 4], 1).into()),
             site: site.to_string(),
             machine: machine.to_string(),
+            rack: String::new(),
             store_distance: if site == store_at { StoreDistance::AtItsSite } else { StoreDistance::Unknown },
         };
         let all = machines.iter().enumerate().flat_map(|(site, &count)| (0..count).map(move |it| candidate(site, it)));

@@ -143,7 +143,7 @@ fn successors(current: &[Voter], count: &Count, roster: Option<&RosterCount>) ->
 }
 
 fn candidate(site: &str, replicator: &Replicator, voters: &Voters) -> Option<(Claim, Voter)> {
-    let Replicator { worker, machine, ids, store_distance, is_well, .. } = replicator;
+    let Replicator { worker, machine, rack, ids, store_distance, is_well, .. } = replicator;
     let vote = ids.iter().find(|&&id| voters.include(&[id]));
     let claim = match (is_well, vote) {
         (true, Some(_)) => Claim::WellVoter,
@@ -152,5 +152,5 @@ fn candidate(site: &str, replicator: &Replicator, voters: &Voters) -> Option<(Cl
         (false, None) => Claim::Unwell,
     };
     let (id, site, machine) = (*vote.or(ids.first())?, site.to_owned(), machine.clone());
-    Some((claim, Voter { id, worker: *worker, site, machine, store_distance: *store_distance }))
+    Some((claim, Voter { id, worker: *worker, site, machine, rack: rack.clone(), store_distance: *store_distance }))
 }

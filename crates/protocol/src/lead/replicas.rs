@@ -18,7 +18,7 @@ const LONGEST_LAG: Duration = Duration::from_secs(10);
 
 impl Lead {
     /// Chooses who keeps one, and passes the coordinator's deltas on to them. A voter keeps one for as long as it votes.
-    /// Of the others the lead comes first, since it can reach the store.
+    /// Of the others, one in each rack comes first, and then the lead, since it can reach the store.
     pub(super) fn direct_replicas(&mut self, post: &mut Post) {
         let mut candidates = Vec::from_iter(self.replicas(post));
         candidates.sort_by_cached_key(|&(id, _, replica)| {
@@ -40,12 +40,8 @@ impl Lead {
         let rack_of = |&(id, _, replica): &(_, _, Replicated)| {
             self.members.well_profile(id).filter(|_| !replica.is_failing).map(|profile| &profile.rack)
         };
-        let first_rack = candidates.iter().find_map(rack_of);
-        if let Some(apart @ REPLICAS..) =
-            candidates.iter().position(|it| rack_of(it).is_some() && rack_of(it) != first_rack)
-        {
-            candidates.swap(REPLICAS - 1, apart);
-        }
+        let mut racks = BTreeSet::new();
+        candidates.sort_by_cached_key(|it| !rack_of(it).is_some_and(|rack| !rack.is_empty() && racks.insert(rack)));
         let chosen = BTreeSet::from_iter(candidates.into_iter().take(REPLICAS).map(|(id, ..)| id).chain(voters));
         self.replicating.difference(&chosen).for_each(|&id| post.tell(id, Notice::Replicate(Term::default())));
         for &id in &chosen {

@@ -102,6 +102,7 @@ impl Lead {
             Some(Replicator {
                 worker,
                 machine: profile.machine.clone(),
+                rack: profile.rack.clone(),
                 ids: profile.voter_ids.clone(),
                 store_distance: profile.store_distance,
                 ballot: heard.ballot.clone(),

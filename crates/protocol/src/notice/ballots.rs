@@ -54,6 +54,7 @@ pub(crate) struct Ballot {
 pub(crate) struct Replicator {
     pub worker: WorkerId,
     pub machine: String,
+    pub rack: String,
     pub ids: Arc<[VoterId]>,
     pub store_distance: StoreDistance,
     pub ballot: Option<Ballot>,

@@ -204,6 +204,21 @@ fn the_replicas_are_in_two_racks() {
 }
 
 #[test]
+fn a_site_of_three_racks_works_without_any_one() {
+    play_in_racks(0..3, &[6], 3, async |simulation, client, _| {
+        for rack in 0..3 {
+            simulation.sleep(A_WHILE).await;
+            let lost = Vec::from_iter((0..6).map(Node).filter(|&node| simulation.world().rack_of(node) == Some(rack)));
+            assert!(simulation.world().has_most_voters_without(&lost), "rack {rack} has most voters");
+            lost.iter().for_each(|&node| simulation.world().crash(node, Death::Killed));
+            certify(simulation, client, &format!("without rack {rack}"), 3).await?;
+            lost.iter().for_each(|&node| simulation.world().start(node));
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn a_site_that_holds_no_blocks_can_be_drained_to_its_last_machine() {
     play(0..3, &[3, 2], async |simulation, client, _| {
         let (name, sites) = ("cube:side=4,seed=1", simulation.world().fleet.shares());
