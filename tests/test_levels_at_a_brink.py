@@ -99,6 +99,18 @@ def test_a_trace_of_rain_fills_a_hollow_to_its_brink(tmp_path, rain):
     assert levels == pytest.approx([20] * 4, abs=2e-3)
 
 
+@pytest.mark.parametrize("conductance", [1e-8, 1e-10, 1e-12])
+def test_a_faint_general_head_sets_the_level_of_a_hollow(tmp_path, conductance):
+    at = dict(layer=[1], y=10 * (np.arange(3) + 0.5), x=10 * (np.arange(8) + 0.5))
+    model = xr.Dataset({"bottom": (("layer", "y", "x"), np.tile([0, 0, 0, 20, 0, 0, 0, 0.0], (1, 3, 1)))}, at)
+    model = model.assign(top=50.0, k=5.0, convertible=True, upstream_weighting=True, initial_head=8.0)
+    model = model.assign(recharge=xr.where(model.x < 30, 0.03, 0.0), fixed_head=xr.where(model.x < 10, 5.0, np.nan))
+    general_head = xr.where((model.x == 55) & (model.y == 15) & (model.layer == 1), 13.0, np.nan)
+    model = model.assign(general_head=general_head, general_head_conductance=conductance)
+    levels = [solved(model, tmp_path / str(guess), guess)[1, 5, 0] for guess in (None, 6.0, 18.0)]
+    assert levels == pytest.approx([13] * 3, abs=2e-3)
+
+
 @pytest.mark.parametrize("more", [-1.5e-9, 0, 1.5e-9])
 @pytest.mark.parametrize("floor", [[30, 0, 0], [30, 30, 0, 0, 0]])
 def test_a_well_that_all_but_matches_what_falls_over_a_cliff_is_balanced(tmp_path, floor, more):

@@ -42,7 +42,7 @@ pub(super) struct Loose {
     /// For each own point, how far its head is above its bottom or any lower level that it is pumped from, and the size of its residual.
     depths: Vec<f64>,
     residuals: Vec<f64>,
-    /// The own points that are pumped.
+    /// The own points that are pumped, or have a river or a general head.
     pumped: Vec<u32>,
     /// How many of the floods have begun.
     begun: usize,
@@ -82,7 +82,9 @@ impl Loose {
                 _ => it.law.sill().max(it.beyond),
             };
             this.marks.lower(SPILL, point as u32, outer().map(outlet).fold(UNMARKED, f64::min));
-            this.pumped.extend(cell.is_pumped().then_some(point as u32));
+            // A river or a general head that is too faint to pin its water still sets the level, and only an exact solve shows where.
+            let may_give = |it: &Link| matches!(it.law, Law::Boundary { stage, floor, .. } if floor < stage);
+            this.pumped.extend((cell.is_pumped() || outer().any(may_give)).then_some(point as u32));
             let loss: f64 = links.iter().map(|it| it.law.loss(head, it.beyond)[0]).sum();
             let rounding = f64::EPSILON * cell.conductance * (head.abs() + cells.survey.scales.metre);
             // The exact solve takes a well that so nearly matches its inflow to be balanced. So the difference must not pin it.
