@@ -92,5 +92,5 @@ The profile is flat: no function has over 4%. Building levels is about a seventh
 
 - Levels are still built whole. In the first builds nearly every square is stale, so building only those would gain only on blocks that creep.
 - The cycle and the scan still cover the whole frame while a few places are left.
-- [One tiny model](bugs/N812-a-tiny-model-of-free-hollows-runs-away.md) has got worse.
+- [One tiny model](bugs/N812-a-tiny-model-of-free-hollows-runs-away.md) got worse, and has since been mended.
 - The cure for basins is a coarse matrix that is not symmetric. [N708](bugs/N708-an-overdrawn-delta-is-not-certified.md), and a delta and a coast that go on sinking, are as they were. Nothing yet names the place where an aquifer has no answer.

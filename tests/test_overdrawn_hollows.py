@@ -80,11 +80,9 @@ def test_a_small_aquifer_whose_steps_creep_is_left_to_the_last_resort(tmp_path):
     assert result.heads.min() == pytest.approx(-119.2, abs=0.1)
 
 
-@pytest.mark.xfail(strict=False, raises=Breach, reason="N812: leaps keep the heads far away, unless timing helps")
 def test_a_cycle_that_runs_away_among_free_hollows_is_recovered_from(tmp_path):
     draw(276).to_zarr(tmp_path / "model.zarr", write_empty_chunks=True)
     np.save(tmp_path / "guess.npy", np.full(30, 35.0))
     options = "--x0", tmp_path / "guess.npy", "--blocks", 1, "--time-limit", 15, "--json"
     job = json.loads(freewheel("solve", tmp_path / "model.zarr", *options).stdout)
-    with promised():
-        assert (job["certified"], job["method"]) == (True, "nonlinear-tiers")
+    assert (job["certified"], job["method"]) == (True, "nonlinear-tiers")

@@ -1,6 +1,6 @@
 # N812 A tiny model of free hollows runs away
 
-Status: open
+Status: fixed
 
 Found by: the tests of free levels, on `bench/cascade_models.py`.
 
@@ -12,4 +12,9 @@ Before [the focus and the leap](../real-ground-solves.md) the first method found
 **Cause.** The frame's levels are singular there, and the third cycle throws the heads far away, before there is any local solve or radius. The span then follows the heads, and so does a leap's radius, so the leaps keep them there.
 With no leaps they come back, and run away again.
 
-**Untried.** A span that cannot exceed some multiple of the relief, and holding the columns from the first sweep where no boundary does.
+An independent test found the same in 72 cells, a hollow over a confined layer behind a dry ridge. There every job diverged, and one in four then gave up as if there were no solution.
+
+**Fix.** Where columns can run dry, a cycle that moves a coarse value by over a thousand spans is taken back to within the relief and the former values, and the columns are held from then on.
+Those 72 cells are now solved in 13 rounds, and were certified by the first method in 60 runs of 60. Of 120 random cascades in one block, 10 do not end in 100 rounds, where 21 did not.
+
+**Cost.** One comparison for each coarse point in a sweep.
