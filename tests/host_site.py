@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import signal
 import subprocess
 
 from lab import wait_until
@@ -80,6 +81,9 @@ class HostSite(contextlib.ExitStack):
 
 
 def stop(*processes):
+    """All are paused first, or the last would have time to miss the first, and to give away its vote."""
+    for process in processes:
+        process.send_signal(signal.SIGSTOP)
     for process in processes:
         process.kill()
     for process in processes:

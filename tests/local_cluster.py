@@ -1,6 +1,7 @@
 """A cluster from `freewheel cluster up`, reached as any program would reach it, with its processes open to faults."""
 
 import contextlib
+import itertools
 import json
 import os
 import signal
@@ -91,9 +92,11 @@ class LocalCluster:
             return False
 
     def stop(self, *names):
-        for name in filter(self.is_running, names):
+        """All are paused first, or the last would have time to miss the first, and to give away its vote."""
+        running = list(filter(self.is_running, names))
+        for how, name in itertools.product([signal.SIGSTOP, signal.SIGKILL], running):
             with contextlib.suppress(ProcessLookupError):
-                self.kill(name)
+                self.kill(name, how)
         wait_until(lambda: not any(map(self.is_running, names)), "the processes to end")
 
     @contextlib.contextmanager
