@@ -84,3 +84,6 @@ Then 3,150 cases ran five at a time on four cores of a machine with a load of 10
 | The deep aquifer in twelve blocks | The product: N890. It showed only with a thread for each block |
 | A hand-made upload got 410 | The coordinator changed just then, and drafts are only in its memory, as documented. The logs were lost; by reading, a starved lead gave way to its heir. The test is unchanged |
 | `test_pins.py` waited 90 s for progress, in a later run | Its workers had a tenth of a core each, and the residual was falling steadily. The test is unchanged |
+
+The voters brought two more. [N920](bugs/N920-a-restart-moves-most-voters-to-the-other-site.md) failed three tests by chance. And the tests' helpers killed several workers in turn, so a coordinator could miss the first and
+begin a change of the voters before it died itself: etcd had the joint set. They now pause all, and then kill all.

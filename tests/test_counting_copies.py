@@ -164,9 +164,7 @@ def test_a_job_with_its_own_matrix_proves_its_witness_again_when_it_moves(tmp_pa
 
         def has_died_with_a_witness():
             with cluster.paused(*cluster.at(1)):
-                # It is refused if the restart has left that site with most of the voters for a moment.
-                status, answer = cluster.call("GET", f"/v1/jobs/{job}")
-                if is_proved := status == 200 and json.loads(answer).get("error_bound"):
+                if is_proved := record().get("error_bound"):
                     for name in cluster.at(1):
                         cluster.kill(name)
             return is_proved
