@@ -48,6 +48,9 @@ What is left is spread evenly, over passes of 1 to 3% of a night each. The scans
 Confined Europe in 8 blocks on 8 threads has a heap of 350 bytes a cell, and `freewheel solve` peaks at 610. The load leaves 550 resident, in pieces that the solve cannot all use.
 With `MIMALLOC_PURGE_DELAY=0` the peak was 500, but the kernel took 1.2 µs a cell for 0.25, which is a tenth of the job. So that is left as it was. Workers keep [one heap](whole-machines.md), and make only a few blocks at a time.
 
+With the levels' new kernels too, in one run each on four cores, `solve` peaked at about 580 bytes a cell on nine million cells of Europe with 24 threads, and at 470 on two million confined ones with 4. **The marks of 400 and 300 are missed.**
+No fleet was run. Admission's estimate was fitted before those kernels, which take about 35 bytes a cell less.
+
 ## Wrong guesses
 
 - **That old tiles need only open.** A model is known by the hashes of its blocks, so after an upgrade a repeated load was refused, and lost blocks could not be restored. An independent test found it. A layout now says whether its tiles are packed,
