@@ -56,6 +56,11 @@ So no setting of these rules matters much. The top cannot move a body that its p
 - Showing a hard block's own heads, without the top's last move, gained one round in 22. It was left out, since tops at several sites must agree.
 - The local solves' profile is flat. No function has over 5% of a night.
 
+## Whole nights
+
+There was time for only four seeds of `bench/real-nights`, of 0.35 million cells in 2 to 20 blocks, on five crowded cores. All eight nights were certified by the first method with no restart, and checked.
+The cold ones took 16 to 30 sweeps, and 29 to 34 µs a cell in Europe and 11 in India. The warm ones took 11 to 14 sweeps, and 0.68 to 0.88 of that time, for a mark of 0.6.
+
 ## What to try next
 
 - **Robin conditions on the ring**, in local solves alone. The owner would export two lines, so that a block knows the neighbour's flow as well as its head. Unlike momentum, that should be stable under delay.

@@ -16,5 +16,6 @@ An independent test found the same in 72 cells, a hollow over a confined layer b
 
 **Fix.** Where columns can run dry, a cycle that moves a coarse value by over a thousand spans is taken back to within the relief and the former values, and the columns are held from then on.
 Those 72 cells are now solved in 13 rounds, and were certified by the first method in 60 runs of 60. Of 120 random cascades in one block, 10 do not end in 100 rounds, where 21 did not.
+Model 276 started again in 1 run of 360, for 7 of 15, and never stepped down. The test asks only for the method, so without the fix it fails only by chance.
 
 **Cost.** One comparison for each coarse point in a sweep.
