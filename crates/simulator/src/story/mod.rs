@@ -78,7 +78,7 @@ pub fn simulate_hollows(seed: u64) -> Result<Statistics, Breach> {
 /// The seed's fleet serves many users at once, in a storm.
 ///
 /// A crowd may have more work than fits in a story. Its limit is then set by the same story's time without the storm.
-/// Either time varies by half with a millisecond's delay, so each is summed over five delays.
+/// Either time varies by half with a millisecond's delay, so five delays are tried, and both the sums and the slowest are compared.
 pub fn simulate_crowd(seed: u64) -> Result<Statistics, Breach> {
     let tell = |story, has_faults, delay_ms| {
         simulate_story(seed, async move |simulation: &Simulation, _: &Client, mut dice: Dice| {
@@ -94,6 +94,7 @@ pub fn simulate_crowd(seed: u64) -> Result<Statistics, Breach> {
     match tell(Limits::USUAL.story, true, 0) {
         Err(breach) if breach.evidence.starts_with(OVERDUE) => {
             let (mut in_storms, mut in_peace) = (Statistics::default(), Duration::ZERO);
+            let mut slowest = [Duration::ZERO; 2];
             // Each story takes most of a minute.
             let pair = |delay_ms| [true, false].map(|has_faults| tell(2 * Limits::USUAL.story, has_faults, delay_ms));
             let pairs = std::thread::scope(|scope| {
@@ -101,12 +102,17 @@ pub fn simulate_crowd(seed: u64) -> Result<Statistics, Breach> {
             });
             for pair in pairs {
                 let [stormy, peaceful] = pair.expect("a story catches its own panics");
-                in_storms.include(stormy?);
-                in_peace += peaceful?.simulated;
+                let (stormy, peaceful) = (stormy?, peaceful?.simulated);
+                slowest = [slowest[0].max(stormy.simulated), slowest[1].max(peaceful)];
+                in_storms.include(stormy);
+                in_peace += peaceful;
             }
             let times = format!("five stories took {:.0?}, and {in_peace:.0?} in peace", in_storms.simulated);
             tracing::info!("RETRIAL: {times}");
             require!(Progress, in_storms.simulated <= in_peace.mul_f64(Limits::OVER_PEACE), "{OVERDUE}: {times}");
+            let [stormy, peaceful] = slowest;
+            let times = format!("the slowest story took {stormy:.0?}, and {peaceful:.0?} in peace");
+            require!(Progress, stormy <= peaceful.mul_f64(Limits::OVER_PEACE), "{OVERDUE}: {times}");
             in_storms.counts.insert("crowds given longer".into(), 1);
             Ok(in_storms)
         }
