@@ -46,12 +46,16 @@ class Cluster:
         if subprocess.run([program("freewheel"), "init", "--help"], capture_output=True).returncode:
             return  # an earlier build, which a benchmark compares with, founds its cluster by itself
         command = [program("freewheel"), "init", "--etcd", self.etcd.urls(0), "--credentials", self.credentials]
-        command += ["--wait", seconds, *(worker.name for worker in self.workers)]
+        command += ["--wait", seconds, *sorted({self.machine_of(worker) for worker in self.workers})]
         with self.machine("client0").spawn(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) as init:
             errors = init.communicate()[1]
         if init.returncode:
             self.check_for_crashes()
             raise RuntimeError(f"no cluster was founded: {errors.decode()}")
+
+    def machine_of(self, worker):
+        """The name that a worker gives its machine."""
+        return worker.name
 
     def start_worker(self, machine, *options):
         """Also for a machine that is added later, with `lab.add_machine`."""

@@ -44,6 +44,9 @@ class SicklyCluster(Cluster):
 
         wait_until(have_joined, "the workers to join", seconds)
 
+    def machine_of(self, worker):
+        return worker.label
+
     def start_worker(self, machine):
         number = self.workers.index(machine)
         machine.label = self.workers[number - number % self.per_machine].name
