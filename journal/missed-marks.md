@@ -6,25 +6,27 @@ We set hard marks before building. Those that were met are beside their measurem
 
 | Mark | Limit | Measured | Why |
 | --- | --- | --- | --- |
-| Wrong answers open | None | N704, N774, N775 | [One majority](one-majority.md) is built but not merged. An independent test found the other two, which are old |
-| [New cascades](exact-levels.md): wrong; refused | 0; 1% | 0 of 1,001; 0.6 and 0.7%, but 2.4 and 6% on rough ground | |
-| Real ground with a water table: processor µs a cell; sweeps | 10; 35 | 28; 36 at 9 million cells. 36 to 42; 36 to 53 at 1.8 million | The kernels still pay by the column. `3ea999a3` did not certify the larger in 75 s and 139 µs a cell |
-| In a drought | 12 µs | 28 and 35, on two seeds | The same |
-| Its peak bytes a cell | 400 | 900 on one machine, 558 on a fleet | Not begun |
-| Confined; the next night; 300 nights; our own landscapes | 3 µs; 0.6; all; 3 to 5 times the province | Not measured to the mark's method. `delta` and `coast` still miss | |
-| [Two billion real cells](where-the-time-goes.md#real-ground-at-this-size) | 60 s | Not certified | It does not fit |
-| [A warm night at two billion cells](where-the-time-goes.md) | 5 s | 16.0, 14.5, 13.1, for 13.8, 12.7, 14.2 by `3ea999a3` on that fleet | The start, the slowest machine and storing are as they were |
-| The load and the first night | 18 s | 39.4, for 38.6 | Not begun |
-| Snapshots' share; bytes a cell | 3%; 130 | 11 to 12%; 213 | Only the tally and the trimming are cheaper |
-| Nights whose first snapshot fails | 1 in 20 | 0 of 8, for 5 of 14 | Too few to tell |
+| Wrong answers open | None | N873, N942 | Both are remainders, found by independent tests of the fixes of N775 and N704 |
+| [New cascades](exact-levels.md): wrong; refused | 0; 1% | 0 of 480; 1.9%, and 3.3% on rough ground, in 5 s on crowded cores | |
+| Real ground with a water table: processor µs a cell; sweeps | 10; 35 | 17 to 18; 31 to 34 | `3ea999a3` did not certify it in 25 s and 57 µs. Scans, local solves and building the levels again are still dear |
+| In a drought; confined | 12; 3 µs | 21 to 23; 6.6 | `3ea999a3`: not certified; 7.6 to 8.2 |
+| Peak bytes a cell: with a water table; confined | 400; 300 | 570, and 390 on a fleet; 420 | `3ea999a3`: 880; 580 |
+| The next night over a cold one; 300 nights | 0.6; all | 0.68 to 0.88; 8 of 8, at 0.35 million cells | No time for more. One drought of 9 million in 96 blocks passed 30 s in two runs of six, on an earlier build |
+| Our own landscapes | 3 to 5 times the province | Not measured | |
+| [Two billion real cells](where-the-time-goes.md#real-ground) | 60 s | It fits, and is not certified in 150 | 15 blocks do not converge, and the others take 85 s |
+| [A warm night at two billion cells](where-the-time-goes.md#the-province) | 5 s | 29.0, 19.2, 17.5, for 26.0, 21.2 by `3ea999a3` on that fleet | The start and the end are as they were |
+| The load and the first night | 18 s | 43.7, for 67.4 | |
+| Snapshots' share; bytes a cell | 3%; 130 | 11 to 13%; 305 | Standbys take memory where there is room |
+| Nights whose first snapshot fails | 1 in 20 | Not counted | |
 | Ten billion cells; the basin over the lockstep solver | 20 s; 0.33 | Not run | |
-| 24 million cells in the lab: cold; warm | 2.0; 1.4 s | 3.77, 7.16, 3.64; 2.73, 4.68, 2.68 at `1094321f`, for 5.51, 4.48, 4.23; 4.41, 2.71, 2.78. Not recomputed | |
-| Simulated, over a calm night: a worker is killed; falls silent; pauses; slows | 1.15 | 1.26 to 1.28; 1.33 to 1.37; 1.13 to 1.17; 1.13 to 1.23, and 2.04 once when nothing saw it | |
-| A lead; the coordinator | 1.3 | 1.40 to 1.44; 1.46 | |
+| 24 million cells in the lab: cold; warm | 2.0; 1.4 s | 3.77, 7.16, 3.64; 2.73, 4.68, 2.68 at `1094321f`, for 5.51, 4.48, 4.23; 4.41, 2.71, 2.78. Not recomputed, nor run since | |
+| [Simulated](standbys.md), over a calm night: a worker is killed; falls silent; pauses; slows | 1.15 | 1.09; 1.08; 1.10; 1.09, one run each | Met |
+| A worker during the last snapshot; a lead; the coordinator | 1.3 | 1.45; 2.6 to 2.9; not run again | [N900](bugs/N900-a-silent-lead-leaves-border-blocks-tied.md), which was not run again once ties were deleted |
 | One of a site's two machines dies | 4 | 5 | |
-| A night beside 200 what-ifs | 1.5 | 9: 16.5 s for 1.8 | |
+| A night beside 200 what-ifs | 1.5 | 9: 16.5 s for 1.8 | Fair shares are not built |
 | The worst of 100 nights; 768 machines; 1,000 processes | 1.5; 1; 10 s | Not measured. 216 simulated machines take 4.5 s, and 54 take 5.8 | |
-| The recorded check, 15 scenarios on seeds 27011001 to 27011015 | All clean | 14. `lost-etcd` broke promise Y6 | [N654](bugs/N654-a-reader-that-died-unseen-holds-members.md); nothing was lost |
+| The redesign | Steps 0 to 7 | Steps 3 and 4 in part, and neither 5 nor 6 | Leads make every recipe, but the asker still reviews and submits |
+| The recorded check, on seeds 27011001 to 27011015 and 27011201 to 27011212 | All clean | 25 of 27. `lost-etcd` broke promise Y6 once, and `machines` could not start, by a fault of the lab's | [N654](bugs/N654-a-reader-that-died-unseen-holds-members.md); nothing was lost |
 | The manual's words | 32,000 | 45,000 | |
 | `make test` on four cores; CI runs in a row that pass | 10 minutes; 5 | Not measured | |
 

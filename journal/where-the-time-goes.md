@@ -155,3 +155,53 @@ The two runs cost 41 and 191 core-hours.
 
 **Question:** with packed tiles, new kernels and blocks that rest, do two billion real cells fit on the 54 machines, and are they certified? Among thousands of hard places, how long does the hardest take?
 One machine holds a twentieth of them, and has neither slow machines nor four tiers. And what do the same changes, and standbys, gain on the province beside `3ea999a3` on one fleet?
+
+The build was `fd159538`, on a fleet like the others but slower: `3ea999a3` took half as long again as in run 2. Single runs, in this order.
+
+### Real ground
+
+The model was that of run 2. The load took 124 s. **It fits**, in 390 bytes a cell: 19 GB on the median quick machine, and 22 on the fullest. **It was not certified in 150 s.**
+
+| Seconds | Norm of all | Median block | Blocks over 1 | Threads on sweeps, of 328 | A sweep, ms |
+| --- | --- | --- | --- | --- | --- |
+| 20 | 7e7 | 4e5 | All | 279 | 209 |
+| 35.8 | Set up anew, with no fault: [N941](bugs/N941-a-large-night-is-taken-for-stuck.md) | | | | |
+| 50 | 6e7 | 6e5 | All | 220 | 197 |
+| 70 | 4e6 | 2e4 | All | 312 | 343 |
+| 90 | 5e6 | 1e2 | 3,715 | 302 | 223 |
+| 110 | 6e4 | 3e-2 | 533 | 320 | 154 |
+| 120 | 6e4 | 3e-4 | 72 | 293 | 148 |
+| 130 | 5e4 | 1e-4 | 34 | 191 | 164 |
+| 150 | 2e4 | 7e-5 | 15 | 54 | 192 |
+
+Three things stand between this and 60 s.
+
+- **Some places never converge.** The worst block stood at 1.3e4 at the end, and the busiest had swept 431 times, where the median had 29 in both runs together. The ground repeats, so these may be few places. They were not traced; [water on borders](water-on-borders.md) is our guess.
+- **The bulk takes 85 s** from its order, and the machines are busy throughout. A sweep takes 290 to 660 ns a cell, and the median block needs over 20. So sweeps must cost half, even with no tail.
+- **The false restart** cost 36 s.
+
+Of 48,000 thread-seconds, blocks' sweeps took 73%, their set-up 16% and the upper tiers 8%. Resting works at this size: the threads fall idle as blocks finish.
+
+### The province
+
+| Seconds | Load | Cold | Nights from the last | Their sweeps | Snapshots' share |
+| --- | --- | --- | --- | --- | --- |
+| `fd159538` | 26.3 | 17.4 | 29.0, 19.2, 17.5 | 24, 21, 21 | 11 to 13% |
+| `3ea999a3` | 45.1 | 22.3 | 26.0, 21.2 | 33, 32 | 11 to 14% |
+
+No answer was recomputed. The old build ran last, on disks that had just been written and emptied, so its load may be unfairly slow. The new one's 29 s is [N940](bugs/N940-a-slow-making-loses-its-head-start.md).
+Its memory peaked at 305 bytes a cell, for 213 in run 2, which we put down to standbys. The limit is 2.4 s, as in run 1. Its last night:
+
+| Phase | Half, s | 90% | Last | Computing | Making | Messages | Disk | Other processes | Idle | Sent, MB/s | Written | The last machine |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Begun | 0.88 | 1.18 | 1.85 | 21% | 13% | 5% | 7% | 21% | 32% | 42 | 16 | blocks ×0.6, tasks ×2.5 |
+| Set up, and swept once | 3.75 | 4.10 | 8.19 | 24% | 0% | 2% | 0% | 15% | 58% | 13 | 6 | blocks ×0.0, tasks ×1.1 |
+| Iterated until the last call | 12.60 | 12.64 | 12.64 | 58% | 0% | 3% | 0% | 19% | 19% | 19 | 4 | blocks ×1.0, tasks ×0.9 |
+| Frozen | 13.43 | 13.66 | 14.37 | 34% | 0% | 8% | 6% | 24% | 28% | 107 | 307 | blocks ×1.3, tasks ×0.7 |
+| Tallied | 14.65 | 14.89 | 15.86 | 45% | 0% | 8% | 0% | 21% | 27% | 112 | 111 | blocks ×1.2, tasks ×1.2 |
+| Stored twice | 15.93 | 16.69 | 16.94 | 12% | 0% | 5% | 0% | 19% | 64% | 35 | 26 | blocks ×0.5 |
+| Ended |  |  | 16.95 |  |  |  |  |  |  |  |  |  |
+
+So a third of the sweeps have gone, and the rest of the path is as it was. Machines wait, 58% idle, for 3.7 s before their first sweep. The end takes 4.3 s, of which the tail after nine tenths is under one.
+
+The run cost 167 core-hours. About 60 were wasted between the models: a faulty command left the first workers running, and later ones were started before those had exited.

@@ -27,5 +27,6 @@ With the present lengths of messages the story ends in time, so its test must pa
 **The test was wrong too.** One more field in a model's record made the story overdue again, this time with its users on time. In that replay both slow machines compute for 49 s of every 50, and the one fault is a crash of 60 ms.
 The last jobs take Newton's steps at the floor, whose number is luck. The test held one such draw against the median of five in peace, and one of those five (597 s, for 565) would itself have failed it.
 It now sums five stories in the storm, with the users 0 to 4 ms late, against the same five in peace, with the same seed and the same factor of 1.25. So the story that is 4 ms late needs no test of its own.
+An independent review found that looser, since one storm could take 800 s. So the slowest storm is now held against the slowest story in peace too.
 
 **Cost.** A job whose bound cannot be had may seek one more pair of fences before it says so.

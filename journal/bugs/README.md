@@ -27,8 +27,8 @@ The letter of an ID says which review reported it. The list of promises has IDs 
 
 | | Losses and wrong answers | Others |
 | --- | --- | --- |
-| A fix was built, and failed, was undone or is partial | N704 | J6, J8, J9, J88, J91, N126, N707, N708, N719, N732, N742, N810, T1408, T1409 |
-| No time for a fix | N774, N775 | J89, N654, N757, N758, N773, N776, N800, N812, N823, N824, T1202, T1406 |
+| A fix was built, and failed, was undone or is partial | N873, N942 | J8, J9, J91, N126, N707, N708, N719, N732, N742, N810 |
+| No time for a fix | | J89, N654, N757, N773, N800, N874, N900, N940, N941, T1202, T1406 |
 | Nothing beyond what its page tells | | N430 |
 
 These were seen or read, were not tried further, and have no page:
@@ -38,14 +38,12 @@ These were seen or read, were not tried further, and have no page:
 - A pond with a surplus of 1e-4 m³ a day stood at 3.4 to 10 m, by the guess. A later hollow can stay filled by a bisection's trial spills.
 - One `drain` after a site was wiped was refused for its former folder while all results were whole.
 - By reading, arrays of zones skip the check of the projection.
-- A bowl with a balanced doublet, under upstream weighting, is refused in 7 runs of 10, where `3ea999a3` certified all. Its water "did not come to rest". N771's fix did not change that.
-- A well that overdraws a capped face by 1.5e-9, which counts as balanced, was certified at 0.05 m in some runs and at 7 m in others.
 - `seal --partial` locks a store that had no seal. The manual's way to undo that is untried.
 - A model in degrees that states no unit takes a night in feet. A lazy `Dataset` of a damaged store is not checked. A GeoTIFF with a compound projection loses it. A root's projection may differ between two sites' copies.
 - Python's `submit` of a `Model` gives up while one of its sites is away, though the model has moved. Its name works.
-- `test_cascades` accepts 15 certified solves of 30, where 150 of 150 were seen. No Python test has a model move back by default.
-- `ledger.rs` has a wait with no limit.
-- The simulator's plain seeds 1120 and 1185 fail, as they do on `3ea999a3`.
+- The simulator's stories ask the product which faults its voters can bear, and its operator forgets lost voters unasked. Two tests of lone machines went with the old rule, and have no successor.
+- `ledger.rs` had a wait with no limit, which we did not look at again.
+- No Python test has a model move back by default.
 
 ## What the fixes since `c0bd6c09` cost
 
