@@ -67,3 +67,14 @@ def test_an_operator_goes_on_without_a_machine_which_can_still_join_later(cluste
     wait_until(lambda: "is ready at" in cluster.log("worker0"), "the worker to go on")
     cluster.up().json()
     assert cluster.run("verify", cluster.job).json()["verified"]
+
+
+def test_a_machine_that_missed_the_upgrade_cannot_repeat_it_on_an_old_copy_of_etcd(cluster):
+    start_waiting(cluster, "worker1")
+    refusal = cluster.run("upgrade", "--finalize").json(2)["error"]["message"]
+    assert "worker0" in refusal and "--accept-loss" in refusal
+    assert cluster.run("upgrade").json()["stored_format"] == 7
+
+    assert cluster.run("upgrade", "--finalize", "--accept-loss").json()["stored_format"] > 7
+    wait_until(lambda: "is ready at" in cluster.log("worker1"), "the worker to go on")
+    assert cluster.run("status", cluster.job).json()["id"] == cluster.job

@@ -23,6 +23,11 @@ pub struct Upgrade {
     // once all the others wait. See journal/waiting-upgrades.md.
     #[arg(long)]
     finalize: bool,
+    /// Finalize although the machines that are missing may know of changes that etcd lacks
+    // Off by default: it gains a running cluster when most of those that are needed are gone for good, but an etcd that
+    // was put back is then believed. See journal/one-majority.md.
+    #[arg(long, requires = "finalize")]
+    accept_loss: bool,
 }
 
 impl Upgrade {
@@ -35,7 +40,7 @@ impl Upgrade {
                     "no worker waits with this build, so nothing was changed; start some first",
                 ));
             }
-            upgrade = records.finalize(&upgrade).await?;
+            upgrade = records.finalize(&upgrade, self.accept_loss).await?;
             if !upgrade.is_done() {
                 return Err(Failure::failed("etcd did not confirm the new format; run this again"));
             }

@@ -4,7 +4,8 @@
 //! once every worker on the roster has such a note, or an operator says so. Every build writes its entry on the roster as
 //! it starts, so a note that is older than that entry is of a worker that has gone back, and does not count.
 //!
-//! The write that raises the format gives a cluster its first [voters](Voters), from among those that wait.
+//! The write that raises the format gives a cluster its first [voters](Voters), from among those that wait. That takes
+//! [most of certain machines](Voters::after_an_upgrade), unless the operator accepts a loss.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -51,7 +52,12 @@ pub struct Upgrade {
     #[serde(skip)]
     identity: (Identity, u64),
     #[serde(skip)]
-    waiting_workers: Vec<Registration>,
+    roster: Vec<Registration>,
+    /// By their own ids, and by those that they succeed.
+    #[serde(skip)]
+    waiting_workers: BTreeMap<WorkerId, Registration>,
+    #[serde(skip)]
+    version: u64,
 }
 
 impl Upgrade {
@@ -63,7 +69,7 @@ impl Upgrade {
         format::check(stored_format, "etcd")?;
         let entries = if stored_format < FORMAT { entries } else { &[] };
         let (mut waiting, mut older) = (BTreeSet::new(), BTreeMap::from_iter(roster(entries).map(|it| (it.1.id, it))));
-        let mut waiting_workers = Vec::new();
+        let mut waiting_workers = BTreeMap::new();
         for entry in entries.iter().filter(|entry| entry.key.starts_with(NOTES)) {
             let Ok(Note { writer, workers }) = serde_json::from_slice(&entry.value) else { continue };
             // One that drained as it was stopped is not on the roster.
@@ -71,12 +77,28 @@ impl Upgrade {
                 if older.get(&worker).is_none_or(|(revision, _)| *revision < entry.revision) {
                     older.remove(&worker);
                     waiting.insert(writer.machine.clone());
-                    waiting_workers.extend((worker == writer.id).then(|| writer.clone()));
+                    waiting_workers.insert(worker, writer.clone());
                 }
             }
         }
         let older = older.into_values().map(|(_, worker)| worker.machine).collect();
-        Ok(Self { stored_format, build_format: FORMAT, waiting, older, identity, waiting_workers })
+        let lineage = entries.iter().find(|entry| entry.key == keys::LINEAGE);
+        let lineage: Lineage = lineage.and_then(|it| serde_json::from_slice(&it.value).ok()).unwrap_or_default();
+        let (roster, version) = (roster(entries).map(|(_, worker)| worker).collect(), lineage.confirmations());
+        Ok(Self { stored_format, build_format: FORMAT, waiting, older, identity, roster, waiting_workers, version })
+    }
+
+    fn first_voters(&self, accepts_loss: bool) -> Result<Voters> {
+        let voters = Voters::first_among(self.waiting_workers.values());
+        match voters.clone().after_an_upgrade(&self.roster, |id| self.waiting_workers.get(&id), self.version) {
+            Ok(voters) => Ok(voters),
+            Err(_) if accepts_loss => Ok(voters),
+            Err(missing) => Err(Error::Invalid(format!(
+                "too few machines wait with this build to show that etcd is not an old copy, so nothing was changed. \
+                 Start more of these with it: {}. If they are gone for good, add --accept-loss",
+                missing.join(", ")
+            ))),
+        }
     }
 
     pub fn is_done(&self) -> bool {
@@ -117,16 +139,16 @@ impl Records {
     }
 
     async fn read_notes(&self) -> Result<Vec<Entry>> {
-        Ok(self.read(&[identity::KEY, keys::WORKERS, &format!("{NOTES}{FORMAT}/")]).await?.entries)
+        Ok(self.read(&[identity::KEY, keys::WORKERS, keys::LINEAGE, &format!("{NOTES}{FORMAT}/")]).await?.entries)
     }
 
     /// Raises the format, whoever is left out, and says how things then stand.
-    pub async fn finalize(&self, upgrade: &Upgrade) -> Result<Upgrade> {
+    pub async fn finalize(&self, upgrade: &Upgrade, accepts_loss: bool) -> Result<Upgrade> {
         check_records(&self.gateway, &self.prefix).await?;
         let (identity, revision) = (Identity { format: FORMAT, ..upgrade.identity.0 }, upgrade.identity.1);
         let mut writes = vec![(identity::KEY.into(), Some(identity.to_string().into())), (NOTES.into(), None)];
         if upgrade.stored_format < FIRST_FORMAT_WITH_VOTERS {
-            writes.extend(Voters::first_among(&upgrade.waiting_workers).writes());
+            writes.extend(upgrade.first_voters(accepts_loss)?.writes());
         }
         _ = self
             .attempt(&Transaction { guard: Some((identity::KEY.into(), revision)), writes, ..Default::default() })
@@ -196,6 +218,6 @@ impl Records {
             return Ok(upgrade);
         }
         tracing::info!("every machine has this build, so the format rises from {} to {FORMAT}", upgrade.stored_format);
-        self.finalize(&upgrade).await
+        self.finalize(&upgrade, false).await
     }
 }

@@ -71,6 +71,36 @@ impl Voters {
         Self { current: choose(candidates.collect()), ..Self::default() }
     }
 
+    /// For a cluster that is being upgraded, whose store may be an old copy, and may have been upgraded before.
+    ///
+    /// Every such upgrade begins as a change from the same voters, which the `roster` alone decides. So a second one needs a disk
+    /// that has synced a version of the first. `waiting` gives the worker that has come in the place of one on the roster.
+    /// If too few of those voters have one, the error has the machines of the rest.
+    pub fn after_an_upgrade<'a>(
+        self,
+        roster: &[Registration],
+        waiting: impl Fn(WorkerId) -> Option<&'a Registration>,
+        version: u64,
+    ) -> Result<Self, Vec<String>> {
+        let by_name = |(at, worker): (u64, &Registration)| {
+            let plain =
+                Registration { voter_ids: vec![VoterId(at)], store_distance: Default::default(), ..worker.clone() };
+            Some((Claim::Well, plain.as_voter()?))
+        };
+        let (mut former, mut missing) = (choose((0..).zip(roster).filter_map(by_name).collect()), Vec::new());
+        for voter in &mut former {
+            match waiting(voter.worker).and_then(Registration::as_voter) {
+                Some(present) => *voter = present,
+                None => missing.push(voter.machine.clone()),
+            }
+        }
+        if 2 * missing.len() > former.len() {
+            return Err(missing);
+        }
+        former.sort_by_key(|voter| voter.id);
+        Ok(if former == self.current { self } else { Self { former, since: version + 1, ..self } })
+    }
+
     /// Names those of a new cluster. They are put on the roster too, since one that is not there counts as forgotten.
     pub fn founding(workers: &[Registration]) -> Writes {
         let voters = Self::first_among(workers);
