@@ -6,7 +6,6 @@ We set hard marks before building. Those that were met are beside their measurem
 
 | Mark | Limit | Measured | Why |
 | --- | --- | --- | --- |
-| Wrong answers open | None | N873, N942 | Both are remainders, found by independent tests of the fixes of N775 and N704 |
 | [New cascades](exact-levels.md): wrong; refused | 0; 1% | 0 of 480; 1.9%, and 3.3% on rough ground, in 5 s on crowded cores | |
 | Real ground with a water table: processor µs a cell; sweeps | 10; 35 | 17 to 18; 31 to 34 | `3ea999a3` did not certify it in 25 s and 57 µs. Scans, local solves and building the levels again are still dear |
 | In a drought; confined | 12; 3 µs | 21 to 23; 6.6 | `3ea999a3`: not certified; 7.6 to 8.2 |

@@ -99,7 +99,7 @@ def test_a_trace_of_rain_fills_a_hollow_to_its_brink(tmp_path, rain):
     assert levels == pytest.approx([20] * 4, abs=2e-3)
 
 
-@pytest.mark.parametrize("conductance", [1e-8, 1e-10, 1e-12])
+@pytest.mark.parametrize("conductance", [1e-8, 1e-10, 1e-12, 1e-14, 1e-17])
 def test_a_faint_general_head_sets_the_level_of_a_hollow(tmp_path, conductance):
     at = dict(layer=[1], y=10 * (np.arange(3) + 0.5), x=10 * (np.arange(8) + 0.5))
     model = xr.Dataset({"bottom": (("layer", "y", "x"), np.tile([0, 0, 0, 20, 0, 0, 0, 0.0], (1, 3, 1)))}, at)
@@ -109,6 +109,27 @@ def test_a_faint_general_head_sets_the_level_of_a_hollow(tmp_path, conductance):
     model = model.assign(general_head=general_head, general_head_conductance=conductance)
     levels = [solved(model, tmp_path / str(guess), guess)[1, 5, 0] for guess in (None, 6.0, 18.0)]
     assert levels == pytest.approx([13] * 3, abs=2e-3)
+
+
+def hollow_under_roots(rain):
+    at = dict(layer=[1], y=10 * (np.arange(3) + 0.5), x=10 * (np.arange(8) + 0.5))
+    model = xr.Dataset({"bottom": (("layer", "y", "x"), np.tile([0, 0, 0, 20, 0, 0, 0, 0.0], (1, 3, 1)))}, at)
+    model = model.assign(top=50.0, k=5.0, convertible=True, upstream_weighting=True, initial_head=8.0)
+    model = model.assign(recharge=xr.where(model.x < 30, 0.03, rain * (model.x > 40)))
+    model = model.assign(fixed_head=xr.where(model.x < 10, 5.0, np.nan))
+    model = model.assign(evapotranspiration_rate=0.01 * (model.x > 40), evapotranspiration_surface=17.0)
+    return model.assign(evapotranspiration_depth=2.0)
+
+
+@pytest.mark.parametrize("rain", [1e-17, 1e-18, 1e-20])
+def test_a_trace_of_rain_fills_a_hollow_to_the_roots_above_it(tmp_path, rain):
+    levels = [solved(hollow_under_roots(rain), tmp_path / str(guess), guess)[1, 5, 0] for guess in (None, 6.0, 18.0)]
+    assert levels == pytest.approx([15] * 3, abs=2e-3)
+
+
+def test_rain_that_is_too_faint_to_follow_is_not_certified(tmp_path):
+    with pytest.raises(freewheel.NotCertified, match="faint"):
+        solved(hollow_under_roots(1e-40), tmp_path)
 
 
 @pytest.mark.parametrize("more", [-1.5e-9, 0, 1.5e-9])

@@ -177,7 +177,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
     pub(crate) fn survey(&mut self, cause: Cause, heads: V, residual: &Residual) -> Next {
         if let (Cause::Passing, Some(Verdict::Unsolved(row))) = (cause, residual.levels().verdict) {
             return self.give_up(format!(
-                "nothing holds the level of the pumped water in {}, and it could not be solved for; give that water a drain or a general head",
+                "nothing holds the level of the pumped water in {}, and it could not be solved for, being too intricate or its flows too faint; give that water a drain or a general head",
                 self.layout.name_of(row)
             ));
         }

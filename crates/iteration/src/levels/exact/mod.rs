@@ -7,6 +7,7 @@ mod anchors;
 mod elimination;
 mod network;
 mod newton;
+mod traces;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,8 +25,6 @@ use super::{Round, Survey, laws::Law, loose::Chosen};
 const ROUNDING: f64 = 1e-14;
 /// The same for water that comes from outside the network, which is known only as well as the heads there.
 pub(super) const INFLOW: f64 = 1e-7;
-/// The trace in a cell with neither, as the head in metres that would drive it through the cell's faces.
-const LEAST_TRACE: f64 = 1e-20;
 /// The traces are pulls towards levels at least this many metres away.
 const FAR: f64 = 300.0;
 /// In metres. Floors and ceilings leave this much room.
@@ -162,21 +161,11 @@ fn by_the_rule(
         edge.places = edge.to.map_or([0; 2], |to| [elimination.place(edge.from, to), elimination.place(to, edge.from)]);
     }
     let (network, bodies) = (&*network, &network.bodies);
-    let mut traces = Vec::from_iter(bodies.iter().map(|it| part * it.turnover + LEAST_TRACE * metre * it.conductance));
-    for edge in network.edges.iter().filter(|it| it.to.is_none()) {
-        traces[edge.from] += match edge.law {
-            // What a river leaks at its limit is a difference of two rounded heights.
-            Law::Boundary { conductance, stage, floor } if floor < stage => ROUNDING * conductance * stage.abs(),
-            law if edge.rows[1].is_some() || law.sill().is_finite() => {
-                (-INFLOW * law.loss(edge.base[0], edge.base[1])[0]).clamp(0.0, survey.scales.faint)
-            }
-            _ => 0.0,
-        };
-    }
     let levels = bodies.iter().flat_map(|it| [it.head, it.head + it.wanted, it.head + it.ceiling]);
     let levels = levels.chain(network.edges.iter().map(|it| it.law.level())).filter(|it| it.is_finite());
     let [low, high] = levels.fold([f64::MAX, f64::MIN], |[low, high], it| [low.min(it), high.max(it)]);
     let (datum, far) = (f64::midpoint(low, high), (FAR * metre).max(10.0 * (high - low)));
+    let traces = traces::of(network, survey, part, datum - far).ok_or(Failure::TooHard)?;
     let pulls = Vec::from_iter(traces.iter().map(|trace| trace / far));
 
     // With a trace of rain the limits are ceilings, and with a trace of loss they are floors.

@@ -28,6 +28,8 @@ pub(in crate::levels) struct Body {
     source: [f64; 2],
     /// The sum of the sizes of those, and of what its wells ask.
     pub(super) turnover: f64,
+    /// The sum of those that put water in.
+    pub(super) given: f64,
     pub(super) conductance: f64,
     /// The shift that its pumped cells ask for, or −∞, and the shift that brings its first cell to its [ceiling](Cell::ceiling).
     pub(super) wanted: f64,
@@ -74,7 +76,8 @@ impl Body {
         let Cell { head, rhs, conductance, .. } = *cell;
         let wanted = if cell.is_pumped() { cell.wanted() - head } else { f64::NEG_INFINITY };
         let turnover = rhs.abs() + cell.pumping();
-        Self { row, head, source: [rhs, 0.0], turnover, conductance, wanted, ceiling: cell.ceiling() - head, is_fed }
+        let (given, ceiling) = (rhs.max(0.0), cell.ceiling() - head);
+        Self { row, head, source: [rhs, 0.0], turnover, given, conductance, wanted, ceiling, is_fed }
     }
 
     pub fn merge(&mut self, other: Self) {
@@ -85,6 +88,7 @@ impl Body {
         self.source = [source, rest];
         self.is_fed |= other.is_fed;
         self.turnover += other.turnover;
+        self.given += other.given;
         self.conductance += other.conductance;
         self.ceiling = self.ceiling.min(other.ceiling);
     }

@@ -10,7 +10,7 @@ use super::{
 };
 
 /// The rounding of a double-double number.
-const EPSILON: f64 = 1e-31;
+pub(super) const EPSILON: f64 = 1e-31;
 /// In metres. A body that only the pull holds is solved to this.
 const ACCURACY: f64 = 1e-9;
 /// The decades by which the pull is weakened at a time, at most. Three took seven times the work.
