@@ -205,3 +205,8 @@ Its memory peaked at 305 bytes a cell, for 213 in run 2, which we put down to st
 So a third of the sweeps have gone, and the rest of the path is as it was. Machines wait, 58% idle, for 3.7 s before their first sweep. The end takes 4.3 s, of which the tail after nine tenths is under one.
 
 The run cost 167 core-hours. About 60 were wasted between the models: a faulty command left the first workers running, and later ones were started before those had exited.
+
+## 4. Which places do not converge?
+
+**Question:** run 3 left 15 blocks unconverged, and did not say where. What are those places, and does a window of each stall on one machine too?
+There is one to about 250 blocks, so one machine would need half an hour to meet a few. A billion cells on 27 machines, none of them slowed, should meet seven.

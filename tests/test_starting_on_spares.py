@@ -24,7 +24,7 @@ def assert_is_whole(cluster):
     await_spares(cluster, job)
 
 
-@pytest.mark.parametrize("number", range(2, 12))
+@pytest.mark.parametrize("number", range(2, 13))
 def test_two_sites_are_upgraded_from_every_format(cluster, number):
     put_back_whole(cluster, ROOT / f"tests/data/format-{number}-two-sites.zip")
     cluster.up().json()

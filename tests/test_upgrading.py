@@ -37,6 +37,8 @@ FORMAT_10 = ROOT / "tests/data/format-10.zip"
 """Written by 6593cca4."""
 FORMAT_11 = ROOT / "tests/data/format-11.zip"
 """Written by 3ea999a3."""
+FORMAT_12 = ROOT / "tests/data/format-12.zip"
+"""Written by 91e25c29."""
 WATERED_WELL = ROOT / "tests/data/format-3-watered-well.zip"
 """Written by 6d137ec4, with `fill_with_a_watered_well`."""
 OBSERVED_HOLE = ROOT / "tests/data/format-4-observed-hole.zip"
@@ -68,8 +70,8 @@ def assert_refuses_and_changes_nothing(cluster, complaint):
 
 @pytest.mark.parametrize(
     "stored",
-    [FORMAT_2, FORMAT_3, FORMAT_4, FORMAT_5, FORMAT_6, FORMAT_7, FORMAT_8, FORMAT_9, FORMAT_10, FORMAT_11],
-    ids=range(2, 12),
+    [FORMAT_2, FORMAT_3, FORMAT_4, FORMAT_5, FORMAT_6, FORMAT_7, FORMAT_8, FORMAT_9, FORMAT_10, FORMAT_11, FORMAT_12],
+    ids=range(2, 13),
 )
 def test_what_an_earlier_format_stored_is_read_and_then_closed_to_its_build(cluster, tmp_path, stored):
     said = put_back(cluster, stored)

@@ -4,6 +4,7 @@ import contextlib
 import zipfile
 
 import numpy as np
+import pytest
 
 from freewheel import layered
 from lab.build import ROOT
@@ -11,15 +12,15 @@ from operated_cluster import OperatedCluster
 from stored_simulation import FOLDER, STEPS, STORE
 from stored_sites import SIZE, put_back_whole, result
 
-UNDER_WAY = ROOT / "tests/data/format-11-under-way.zip"
-"""Written by 3ea999a3."""
 
-
-def test_a_simulation_goes_on_from_the_steps_that_format_11_certified(tmp_path):
-    with zipfile.ZipFile(UNDER_WAY) as archive:
+@pytest.mark.parametrize("number", [11, 12])
+def test_a_simulation_goes_on_from_the_steps_that_an_earlier_format_certified(tmp_path, number):
+    """Written by 3ea999a3 and by 91e25c29."""
+    under_way = ROOT / f"tests/data/format-{number}-under-way.zip"
+    with zipfile.ZipFile(under_way) as archive:
         archive.extractall(tmp_path, [name for name in archive.namelist() if name.startswith(FOLDER)])
     with contextlib.chdir(tmp_path), OperatedCluster(tmp_path, *SIZE) as cluster:
-        (then,) = put_back_whole(cluster, UNDER_WAY)["simulations"]
+        (then,) = put_back_whole(cluster, under_way)["simulations"]
         assert then["state"] == "running" and 3 < len(then["certified"]) < STEPS
         cluster.up().json()
 

@@ -10,7 +10,7 @@ use std::fmt::Display;
 use crate::{Error, Result};
 
 /// Raise it with any change to what is stored, and add what the last build wrote to `tests/test_upgrading.py`.
-pub const FORMAT: u32 = 12;
+pub const FORMAT: u32 = 13;
 /// The oldest that this build reads. It had its number only on disk.
 pub const OLDEST_FORMAT: u32 = 2;
 
