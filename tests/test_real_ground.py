@@ -11,6 +11,7 @@ from real_ground import RECIPES, RealGround, balance, store
 from real_ground.drainage import Drainage
 from real_ground.model import overlap, squares
 from real_ground.recipes import STRESSES
+from real_ground.steps import Steps
 from support import freewheel
 
 
@@ -90,3 +91,19 @@ def test_solved_heads_balance_and_forged_ones_do_not(tmp_path, region, confined)
         forged = heads.copy()
         forged[row, column, -1] += error
         assert not balance.relative_residual(model, forged) <= 1e-8
+
+
+@pytest.mark.parametrize(
+    ("region", "confined", "daily", "count"), [("europe", True, True, 33), ("india", False, False, 3)]
+)
+def test_time_steps_balance_with_their_own_month_and_past_alone(tmp_path, region, confined, daily, count):
+    steps = Steps(model := RealGround(region, 2e4, confined=confined), count, daily)
+    store.write(model, tmp_path / "steady.zarr")
+    freewheel("solve", tmp_path / "steady.zarr", "--out", tmp_path / "start.npy")
+    steps.write(tmp_path / "m.zarr", np.load(tmp_path / "start.npy"))
+    freewheel("simulate", tmp_path / "m.zarr", "--here", "--no-budget", "--out", tmp_path / "heads")
+    heads = [np.load(tmp_path / f"heads/{step}.npy") for step in range(count)]
+    assert steps.relative_residual(0, heads[0], np.load(tmp_path / "start.npy")) <= 1e-8
+    assert steps.relative_residual(count - 1, heads[-1], heads[-2]) <= 1e-8
+    assert steps.relative_residual(count - 1, heads[-1], heads[-3]) > 1e-3
+    assert steps.relative_residual(0, heads[-1], heads[-2]) > 1e-3

@@ -5,6 +5,7 @@ MODFLOW 6's Newton formulation. Heads are indexed by [row, column, layer], and t
 """
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 
@@ -20,9 +21,25 @@ FAILING = 1e-3
 """A well takes less over this lowest part of a convertible cell."""
 TILES_AT_ONCE = 8
 """Each way. Their variables take about 2 GB."""
+ELASTICITY = np.float32(1e-5)
+"""The specific storage of all but a confined model's highest cells."""
 
 
-def gains(model: RealGround, variables: Variables, heads: Array) -> tuple[Array, Array]:
+class Past(NamedTuple):
+    """The heads that a time step goes on from, so many days before its end."""
+
+    heads: Array
+    days: float
+
+
+def specific_storage(model: RealGround, variables: Variables) -> Array:
+    """A confined model's highest cells store what a water table would, as GLOBGM's do."""
+    thickness = -np.diff(variables["bottom"], axis=0, prepend=variables["top"][None])
+    is_highest = variables["active"].cumsum(axis=0) == 1
+    return np.where(is_highest & model.confined, variables["specific_yield"] / np.maximum(thickness, 1), ELASTICITY)
+
+
+def gains(model: RealGround, variables: Variables, heads: Array, past: Past | None = None) -> tuple[Array, Array]:
     """Each free cell's net gain, and the part of it that comes from outside. Here all is by [layer, row, column]."""
 
     def of(name: str) -> Array:
@@ -53,6 +70,15 @@ def gains(model: RealGround, variables: Variables, heads: Array) -> tuple[Array,
     pumped = model.recipe.pumped_layer
     outer[pumped] += of("well_rate") * np.clip(filled[pumped] / FAILING, 0, 1)
 
+    if past is not None:
+        before = np.where(is_active, past.heads, 0)
+        released = specific_storage(model, variables) * (before - heads)
+        if not model.confined:
+            was, wet = (np.clip((it - bottom) / thickness, 0, 1) for it in (before, heads))
+            pressed = was * (before - bottom - was * thickness / 2) - wet * (heads - bottom - wet * thickness / 2)
+            released = specific_storage(model, variables) * pressed + of("specific_yield") * (was - wet)
+        outer += released * thickness * dx * dy / past.days
+
     is_free, is_wrong = is_active & ~is_fixed, ~np.isfinite(heads) | (abs(heads - of("fixed_head")) > 1e-6) & is_active
     return np.where(is_wrong, np.inf, np.where(is_free, inner + outer, 0)), np.where(is_free, outer, 0)
 
@@ -61,22 +87,27 @@ def _or_zero(gain: Array) -> Array:
     return np.where(np.isnan(gain), 0, gain)
 
 
-def squared_norms(model: RealGround, heads: Array, window: Window, held: Window) -> tuple[float, float]:
+def squared_norms(
+    model: RealGround, heads: Array, window: Window, held: Window, past: Past | None = None
+) -> tuple[float, float]:
     """Of the imbalances and of the outer flows in a window. `heads` are those of `held`, which is at least a cell wider."""
-    heads, wider = heads.reshape(len(held.rows), len(held.columns), -1), model.around(window)
+    wider = model.around(window)
     variables = model.variables(wider)
+
+    def by_layer(values: Array, part: Window) -> Array:
+        return np.asarray(np.moveaxis(values.reshape(len(held.rows), len(held.columns), -1)[part.within(held)], -1, 0))
 
     def of_square(square: Window) -> list[float]:
         around = model.around(inside := overlap(square, window))
         here = {name: values[..., *around.within(wider)] for name, values in variables.items()}
-        found = gains(model, here, np.moveaxis(heads[around.within(held)], -1, 0))
+        found = gains(model, here, by_layer(heads, around), past and Past(by_layer(past.heads, around), past.days))
         return [float(np.square(it[:, *inside.within(around)]).sum()) for it in found]
 
     imbalance, outer_flows = np.sum(on_all_cores(of_square, squares(window, 128)), axis=0)
     return float(imbalance), float(outer_flows)
 
 
-def relative_residual(model: RealGround, heads: Array) -> float:
+def relative_residual(model: RealGround, heads: Array, past: Past | None = None) -> float:
     parts = (overlap(square, model.whole) for square in squares(model.whole, TILES_AT_ONCE * model.tile))
-    imbalance, outer_flows = np.sum([squared_norms(model, heads, part, model.whole) for part in parts], axis=0)
+    imbalance, outer_flows = np.sum([squared_norms(model, heads, part, model.whole, past) for part in parts], axis=0)
     return math.sqrt(imbalance / outer_flows)

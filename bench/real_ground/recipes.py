@@ -13,6 +13,7 @@ Variables = dict[str, Array]
 """By the names of a layered model, along y and x, after any layer and before that any system of drains.
 
 `well_yield` is the most that a well could be asked for in each column, or 0 where none would be drilled.
+`specific_yield` is each column's, and only time steps use it.
 """
 STRESSES = ("recharge", "river_stage", "river_bottom", "river_conductance", "evapotranspiration_rate")
 """What a night or a month changes, beside the wells."""
@@ -69,6 +70,7 @@ def europe(land: Terrain, confined: bool) -> Variables:
             drained, land.area * np.array([np.full_like(spring, 0.1), recession * specific_yield])[:, None]
         ),
         "recharge": np.minimum(land.surplus * np.where(is_basin, 0.6, 0.35), aquifer / 10) * land.land,
+        "specific_yield": specific_yield,
         "well_yield": np.where(land.land & (rock == 1), 10 * aquifer * (depth - cover), 0),
     }
 
@@ -107,6 +109,7 @@ def india(land: Terrain, confined: bool) -> Variables:
         "evapotranspiration_surface": _only(land.land, land.top),
         "evapotranspiration_depth": _only(land.land, 3 + 2 * alluvial),
         "recharge": (land.surplus * (0.2 + 0.25 * alluvial) + 5e-5 * alluvial) * land.land,
+        "specific_yield": 0.02 + 0.1 * alluvial,
         "well_yield": np.where(land.land & (land.relief < 40), 5 * k[0] * thickness[0], 0),
     }
 

@@ -46,7 +46,7 @@ def write(model: RealGround, path: Path, only_stresses: bool = False) -> Written
             dimension_names=("drain_system", "layer", "y", "x")[-sample.ndim :],
         )
         for name, sample in model.ground(next(iter(copies))).items()
-        if (name in STRESSES if only_stresses else name != "well_yield")
+        if (name in STRESSES if only_stresses else name not in ("well_yield", "specific_yield"))
     }
 
     def link(name: str, original: Window, copy: Window) -> None:
