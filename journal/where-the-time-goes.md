@@ -210,3 +210,15 @@ The run cost 167 core-hours. About 60 were wasted between the models: a faulty c
 
 **Question:** run 3 left 15 blocks unconverged, and did not say where. What are those places, and does a window of each stall on one machine too?
 There is one to about 250 blocks, so one machine would need half an hour to meet a few. A billion cells on 27 machines, none of them slowed, should meet seven.
+
+The build was `91e25c29`, and the model run 2's at 1,012,538,152 cells in 1,944 blocks, with no slow links. The load took 54 s. The median block was done in 21 sweeps and 60 s, and the job was stopped at 125.
+**Seven places were slow, and each lay on a border between two blocks.** Four never ended, and three took 200 to 480 sweeps. In all of them a block's own residual after a sweep was small, while its discord stayed at 1e2 to 1e4.
+
+| Row, column | Border | | Row, column | Border |
+| --- | --- | --- | --- | --- |
+| 25258, 5504 | Column 5504 | | 15815, 4640 | Column 4640 |
+| 32114, 1650 | Row 32112 | | 30246, 4976 | Column 4976 |
+| 15049, 23936 | Column 23936 | | 9856, 32655 | Column 32656 |
+| 15968, 32248 | Column 32256 | | | |
+
+The run cost 23 core-hours.
