@@ -29,6 +29,7 @@ with needing("xarray"):
 GRID = ("y", "x", "layer", "time")
 ALIASES = {"lat": "y", "latitude": "y", "lon": "x", "longitude": "x", "Y": "y", "X": "x"}
 NAMES = re.compile(r"(well|observation)(_name)?|(river|drain|general_head)_system")
+PERIODS = ("period", "step_period")
 PACKING = {"scale_factor": 1.0, "add_offset": 0.0}
 MOST_COMPARED = 50_000_000
 """No more values than this are read of a file, to see whether a piece of it has been changed."""
@@ -41,7 +42,7 @@ def opened(model: xr.Dataset | str | os.PathLike[str], scratch: Path) -> Iterato
         # The solver doubts whole times, which in a file may stand for durations. These do not.
         is_whole = "time" in model.indexes and model["time"].dtype.kind == "i"
         floats = {"time": model["time"].variable.copy(data=model["time"].values.astype(float))} if is_whole else {}
-        yield along_y_and_x(model), _saved(_with_local_start(model.assign_coords(floats)), scratch)
+        yield along_y_and_x(model), _saved(with_plain_periods(_with_local_start(model.assign_coords(floats))), scratch)
         return
     with contextlib.ExitStack() as afterwards:
         is_zarr = Path(model).is_dir() or Path(model).suffix == ".zip"
@@ -58,6 +59,7 @@ def opened(model: xr.Dataset | str | os.PathLike[str], scratch: Path) -> Iterato
             raise BadInput(f"cannot read {model} as Zarr or NetCDF: {error}") from error
         # A classic file has text as arrays of letters.
         names = {name: it for name, it in labelled.variables.items() if NAMES.fullmatch(str(name))}
+        names |= {name: it for name, it in labelled.variables.items() if name in PERIODS and it.dtype.kind in "OSU"}
         store = os.fspath(model) if is_zarr else _saved(raw.assign(names).set_coords(list(labelled.coords)), scratch)
         yield along_y_and_x(labelled), store
 
@@ -65,6 +67,23 @@ def opened(model: xr.Dataset | str | os.PathLike[str], scratch: Path) -> Iterato
 def along_y_and_x(model: xr.Dataset) -> xr.Dataset:
     """The same, with `lat` and `lon` by the names that results have."""
     return model.rename({alias: axis for alias, axis in ALIASES.items() if alias in model.dims and axis not in model})
+
+
+def with_plain_periods(model: xr.Dataset) -> xr.Dataset:
+    """No store can hold pandas' periods or intervals, so they become text, and the times at which they begin and end."""
+    spans = model.indexes.get("period")
+    if not isinstance(spans, pd.PeriodIndex | pd.IntervalIndex):
+        return model
+    texts = {
+        name: (model[name].dims, np.array(list(map(str, model[name].to_index())), dtype=object))
+        for name in PERIODS
+        if name in model and model[name].ndim == 1
+    }
+    if not {"step_period", "period_end"} & set(model.variables):
+        is_dated = isinstance(spans, pd.PeriodIndex)
+        starts, ends = (spans.start_time, (spans + 1).start_time) if is_dated else (spans.left, spans.right)
+        texts |= {"period_start": (("period",), np.asarray(starts)), "period_end": (("period",), np.asarray(ends))}
+    return model.assign_coords(texts)
 
 
 def _with_local_start(model: xr.Dataset) -> xr.Dataset:
@@ -159,12 +178,13 @@ def _plain(name: Hashable, variable: xr.Variable, dataset: xr.Dataset) -> xr.Var
     values, stored, is_netcdf = np.asarray(variable.values), variable.encoding, _is_netcdf(variable, dataset)
     if name == "time" and variable.dims and values.dtype.kind == "m":
         return _numbered_times(variable)
-    if ("time" in variable.dims or name == "start_time") and values.dtype.kind == "m":
+    if ({"time", "period"} & set(variable.dims) or name == "start_time") and values.dtype.kind == "m":
         return _durations(variable)
-    if NAMES.fullmatch(str(name)) and values.dtype.kind not in "biuf":
+    is_text = name in PERIODS and all(isinstance(it, str | bytes) for it in values.flat)
+    if is_text or (NAMES.fullmatch(str(name)) and values.dtype.kind not in "biuf"):
         names = [it.decode(errors="replace") if isinstance(it, bytes) else str(it) for it in values.flat]
         return xr.Variable(variable.dims, np.array(names, dtype=object).reshape(values.shape))
-    forms = date | str if name in ("time", "start_time") else date
+    forms = date | str if name in ("time", "start_time", "period_start", "period_end") else date
     if values.size and all(isinstance(it, forms) for it in values.flat):
         # Such as dates with a time zone, or as text. If they are none, the solver says so.
         with contextlib.suppress(ValueError):

@@ -153,7 +153,7 @@ def save(dataset: xr.Dataset, store: str | os.PathLike[str], **options: Any) -> 
         dataset = dataset.compute()
     with warnings.catch_warnings():
         warnings.filterwarnings("ignore", "Consolidated metadata is currently not part")
-        dataset.to_zarr(os.fspath(store), compute=True, **options)
+        datasets.with_plain_periods(dataset).to_zarr(os.fspath(store), compute=True, **options)
     seal(store)
 
 

@@ -45,6 +45,7 @@ class Change(Zone, total=False):
 
     variable: str
     step: int | tuple[int, int]
+    period: str | int
     system: str | int
     well: str | int
     set: float | str | os.PathLike[str]

@@ -41,6 +41,7 @@ mod pieces;
 mod pinning;
 mod points;
 mod read;
+mod repeats;
 mod resharing;
 mod sensitivity;
 mod series;

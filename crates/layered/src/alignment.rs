@@ -23,6 +23,16 @@ impl Order {
         Self((!places.is_sorted()).then(|| places.into()))
     }
 
+    /// Places may come any number of times, or not at all.
+    pub fn of_places(places: Arc<[u64]>) -> Self {
+        Self(Some(places))
+    }
+
+    /// How many places the model has along an axis of which the store has so many.
+    pub fn length(&self, stored: u64) -> u64 {
+        self.0.as_ref().map_or(stored, |places| places.len() as u64)
+    }
+
     fn sorting(centres: &[f64], rises: bool) -> Self {
         let mut places = Vec::from_iter(0..centres.len() as u64);
         places.sort_by(|&a, &b| centres[a as usize].total_cmp(&centres[b as usize]));

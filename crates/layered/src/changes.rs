@@ -11,6 +11,7 @@ use crate::{
     axis::coordinate,
     boundaries::KINDS,
     invalid,
+    periods::Periods,
     store::{Field, Store, wide},
     times, units,
     variables::{axes_of, changeable, is_known},
@@ -29,6 +30,9 @@ const OF_PLACES: [&str; 7] = [
 /// A model that lacks one of these has `k` for it.
 const LIKE_K: [&str; 2] = ["k_y", "k_vertical"];
 
+/// The limit that is given by a name, until the store has been read.
+const ALL: Span = Span::Between(0, u64::MAX);
+
 /// One change to one variable, as a user writes it. It has one of `set`, `scale` and `add`, and any limits.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -43,6 +47,8 @@ pub struct Change {
     #[serde(default, deserialize_with = "limit", skip_serializing_if = "Option::is_none")]
     step: Option<Span>,
     #[serde(default, deserialize_with = "limit", skip_serializing_if = "Option::is_none")]
+    period: Option<Name>,
+    #[serde(default, deserialize_with = "limit", skip_serializing_if = "Option::is_none")]
     system: Option<Name>,
     #[serde(default, deserialize_with = "limit", skip_serializing_if = "Option::is_none")]
     well: Option<Name>,
@@ -54,7 +60,7 @@ pub struct Change {
     add: Option<Amount>,
 }
 
-/// Of a system or a well.
+/// Of a system, a well or a stress period.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(untagged, expecting = "a name must be text or a number")]
 pub enum Name {
@@ -82,6 +88,8 @@ enum Operation {
 pub(crate) struct Adjustment {
     operation: Operation,
     limits: Vec<(&'static str, Range<u64>)>,
+    /// If it is limited to a period: that, and the period of each step.
+    period: Option<(u64, Arc<[u64]>)>,
     number: f64,
     /// A store, and its variable.
     pub field: Option<(Store, String)>,
@@ -154,8 +162,9 @@ impl Change {
             ("column", "x", column),
             ("layer", "layer", layer),
             ("step", if origin.step.is_some() { "time" } else { "" }, step),
+            ("period", if origin.step.is_some() { "time" } else { "" }, self.period.as_ref().map(|_| ALL)),
             ("system", kind.map_or("", |kind| kind.dimension), system.transpose()?),
-            ("well", "well", self.well.as_ref().map(|_| Span::Between(0, u64::MAX))),
+            ("well", "well", self.well.as_ref().map(|_| ALL)),
         ];
         let mut limits = Vec::new();
         for (name, axis, span) in given.into_iter().filter_map(|(name, axis, span)| Some((name, axis, span?))) {
@@ -165,7 +174,7 @@ impl Change {
             limits.push((axis, span.within(name, u64::MAX)?));
         }
         let number = if let Amount::Number(number) = *amount { number } else { 1.0 };
-        Ok(Adjustment { operation, limits, number, field: None })
+        Ok(Adjustment { operation, limits, period: None, number, field: None })
     }
 }
 
@@ -195,7 +204,8 @@ impl Aquifer {
             multipliers.iter().flat_map(|it| std::iter::repeat(it).zip(&names))
         {
             let limits = vec![("y", wide(&tile.rows)), ("x", wide(&tile.columns)), ("layer", wide(layers))];
-            let mut adjustment = Adjustment { operation: Operation::Scale, limits, number: *factor, field: None };
+            let mut adjustment =
+                Adjustment { operation: Operation::Scale, limits, period: None, number: *factor, field: None };
             adjustment.field = field.as_ref().map(|(path, _)| self.open_field(path, name, &adjustment)).transpose()?;
             self.store.adjustments_of(name)?.push(adjustment.into());
         }
@@ -209,6 +219,12 @@ impl Aquifer {
             let place = well.among(&self.well_names()?, "well")? as u64;
             adjustment.limits.push(("well", place..place + 1));
         }
+        if let Some(period) = &change.period {
+            let periods = self.times.periods.as_ref();
+            let periods =
+                periods.ok_or_else(|| invalid!("this model has no periods, so limit the change by `step`"))?;
+            adjustment.period = Some((period.among(&periods.labels, "period")? as u64, periods.of_steps.clone()));
+        }
         adjustment.field =
             change.field().map(|path| self.open_field(path, &change.variable, &adjustment)).transpose()?;
         if let Some((store, _)) = adjustment.field.as_ref().filter(|_| adjustment.operation != Operation::Scale) {
@@ -219,10 +235,22 @@ impl Aquifer {
 
     /// Factors are called `multiplier`, and other amounts as the variable that they are for.
     fn open_field(&self, path: &str, changed: &str, adjustment: &Adjustment) -> Result<(Store, String)> {
-        let (store, name) = (
+        let (mut store, name) = (
             Store::open_beside(path, &self.store.units())?,
             if adjustment.operation == Operation::Scale { "multiplier" } else { changed },
         );
+        if axes_of(changed).contains(&"time") {
+            Periods::spread_field(self.times.periods.as_ref(), &mut store, name, path)?;
+            if self.times.periods.is_some()
+                && adjustment.period.is_none()
+                && store.get("period").is_some_and(|it| it.is_scalar())
+            {
+                return Err(invalid!(
+                    "{path} says that it is of one period, but would change others too; limit the change by `period`, or drop \
+                     its coordinate period if it is meant for all"
+                ));
+            }
+        }
         let variable = store.get(name).ok_or_else(|| invalid!("{path} needs a variable {name}"))?;
         variable.check_axes(axes_of(changed))?;
         store.check_lengths(|_| true)?;
@@ -321,9 +349,9 @@ impl Aquifer {
 }
 
 /// What a coordinate calls each place along an axis. The numbers that dates are saved as mean nothing in another store.
-fn labels(store: &Store, naming: &str, axis: &str, count: u64) -> Result<Vec<String>> {
+pub(crate) fn labels(store: &Store, naming: &str, axis: &str, count: u64) -> Result<Vec<String>> {
     match store.get(naming).filter(|it| units::is_dated(it) || units::is_duration(it)) {
-        Some(dates) => times::as_text(dates, count),
+        Some(dates) => times::as_text(dates, axis, count),
         None => store.names(naming, axis, count),
     }
 }
@@ -341,7 +369,22 @@ impl Adjustment {
     fn along(&self, axis: &str, window: Range<u64>) -> Range<usize> {
         let limits = self.limits.iter().filter(|(name, _)| *name == axis);
         let part = limits.fold(window.clone(), |part, (_, it)| part.start.max(it.start)..part.end.min(it.end));
-        if part.is_empty() { 0..0 } else { (part.start - window.start) as usize..(part.end - window.start) as usize }
+        // Only one step is read at a time.
+        let is_elsewhere = |(own, of_steps): &(u64, Arc<[u64]>)| {
+            axis == "time" && !window.clone().any(|step| of_steps.get(step as usize) == Some(own))
+        };
+        if part.is_empty() || self.period.as_ref().is_some_and(is_elsewhere) {
+            return 0..0;
+        }
+        (part.start - window.start) as usize..(part.end - window.start) as usize
+    }
+
+    /// Whether it is known to do in a step what it did in the step before.
+    pub fn repeats(&self, step: u32) -> bool {
+        let applies = |step: u32| !self.along("time", wide(&(step..step + 1))).is_empty();
+        let has_same_field =
+            |(store, name): &(Store, String)| store.get(name).is_some_and(|it| it.has_period_of_last(step));
+        applies(step) == applies(step - 1) && (!applies(step) || self.field.as_ref().is_none_or(has_same_field))
     }
 
     /// Makes them all, in order, in a window that has been read along these axes.

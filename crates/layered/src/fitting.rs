@@ -25,7 +25,7 @@ pub(crate) fn check(store: &Store) -> Result<()> {
 /// A whole number that float64 holds exactly.
 pub(crate) fn checksum(store: &Store) -> Result<f64> {
     let counts = |name: &str| is_stress(name) || is_of_the_aquifer(name) || ["dy", "dx", "transient"].contains(&name);
-    let times = store.get("time").filter(|time| !time.is_scalar()).map(|_| Times::read(store)).transpose()?;
+    let times = store.get("time").filter(|time| !time.is_scalar()).map(|_| Times::of_coordinate(store)).transpose()?;
     let of_times = times.unwrap_or_default().durations.iter().fold(0, |hash, it| mix(hash ^ it.to_bits()));
     let mut counted = store.variables().filter(|it| it.name != Origin::FITTED && counts(&it.name));
     let sum = counted.try_fold(of_times, |sum, it| sum_of(it).map(|it| it.wrapping_add(sum)))?;

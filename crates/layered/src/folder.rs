@@ -11,7 +11,7 @@ use zarrs::storage::{
     byte_range::{ByteRange, ByteRangeIterator, InvalidByteRangeError},
 };
 
-use crate::{description, invalid, location::Location, partial, seal::Seal, variables::is_known};
+use crate::{Seals, description, invalid, location::Location, partial, seal::Seal, variables::is_known};
 
 pub(crate) struct Folder {
     pub location: Location,
@@ -74,6 +74,21 @@ impl Folder {
     pub fn description(&self, variable: &str, file: &str) -> Option<serde_json::Value> {
         let text = self.get(&StoreKey::new(format!("{variable}/{file}")).ok()?).ok()??;
         serde_json::from_slice(&text).ok().filter(serde_json::Value::is_object)
+    }
+
+    /// That of a chunk, or `None` if it is rightly absent. Unless its seal is `Trusted`, the file counts as read.
+    pub fn hash(&self, variable: &str, file: &str, seals: Seals) -> Result<Option<Hash>> {
+        let seal = self.seals.get(variable);
+        if let Some(seal) = seal.filter(|_| seals == Seals::Trusted) {
+            return Ok(seal.hash_of(file));
+        }
+        let hash = self.location.hash(&format!("{variable}/{file}"))?;
+        match seal {
+            Some(seal) => seal.check(variable, file, hash)?,
+            None if hash.is_none() => return Err(self.lacks(variable, file)),
+            None => self.note_whole(variable, file, hash)?,
+        }
+        Ok(hash)
     }
 
     fn note_whole(&self, variable: &str, file: &str, hash: Option<Hash>) -> Result<()> {

@@ -7,7 +7,7 @@ use freewheel_model::{Error, Hash, Result, Slab, Tile};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Aquifer, invalid, memory,
+    Aquifer, Seals, invalid, memory,
     store::{Variable, wide},
 };
 
@@ -71,7 +71,21 @@ fn digests(variable: &Variable, tile: &Tile, flaw: &mut Option<Error>) -> Result
     let (steps, per_step) =
         (variable.length("time").unwrap_or(0), [n0, n1, n2, n3].into_iter().fold(1, usize::saturating_mul));
     let (mut digests, mut at_once) = (Vec::new(), (VALUES_AT_ONCE / per_step.max(1) as u64).max(1));
+    let (periods, mut last_files) = (variable.order("time"), None);
+    // Steps that share their period or their files are decoded once.
+    let stands_alone = periods.is_other() || variable.chunk_length("time") == 1;
+    let mut of_periods = BTreeMap::new();
+    at_once = if stands_alone { 1 } else { at_once };
     while let Some(first) = Some(digests.len() as u64).filter(|&first| first < steps) {
+        if let Some(&digest) = of_periods.get(&periods.place(first)) {
+            digests.push(digest);
+            continue;
+        }
+        let files = stands_alone.then(|| variable.hash_of_step(tile, first as u32, Seals::Checked).ok()?).flatten();
+        if std::mem::replace(&mut last_files, files) == files && files.is_some() {
+            digests.extend(digests.last().copied());
+            continue;
+        }
         let ([a, b, c, d], times) = (axes.clone(), first..steps.min(first + at_once));
         let field = match variable.read([("time", times.clone()), a, b, c, d]) {
             Err(Error::Invalid(_)) if at_once > 1 => {
@@ -95,6 +109,7 @@ fn digests(variable: &Variable, tile: &Tile, flaw: &mut Option<Error>) -> Result
             }
             digests.push(digest(Slab::from(values).bytes()));
         }
+        of_periods.extend(digests.last().filter(|_| periods.is_other()).map(|&it| (periods.place(first), it)));
     }
     Ok(digests)
 }

@@ -22,7 +22,7 @@ const BYTES_PER_NAME: u64 = 100;
 
 /// Opens names that `zarrs` would not: strings of bytes, and in version 2 strings of one length that have no fill value.
 pub(crate) fn open(folder: &Arc<Folder>, name: &str) -> Option<Array<Folder>> {
-    let is_of_a_table = ["well", "observation"].contains(&name.trim_end_matches("_name"));
+    let is_of_a_table = ["well", "observation", "period", "step_period"].contains(&name.trim_end_matches("_name"));
     if !is_of_a_table && !KINDS.iter().any(|kind| kind.dimension == name) {
         return None;
     }

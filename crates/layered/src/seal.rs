@@ -238,6 +238,10 @@ impl Seal {
         self.files.contains_key(file)
     }
 
+    pub fn hash_of(&self, file: &str) -> Option<Hash> {
+        self.files.get(file).copied()
+    }
+
     pub fn files(&self) -> BTreeSet<String> {
         self.files.keys().cloned().collect()
     }

@@ -214,8 +214,8 @@ impl Store {
     /// Refuses variables that disagree on the length of a dimension, as xarray does. Nothing says which places they share.
     pub fn check_lengths(&self, matters: impl Fn(&str) -> bool) -> Result<()> {
         let mut first = BTreeMap::new();
-        for Variable { name, dimensions, array, .. } in self.variables() {
-            for (dimension, &length) in dimensions.iter().zip(array.shape()).filter(|(it, _)| matters(it)) {
+        for variable @ Variable { name, .. } in self.variables() {
+            for (dimension, length) in variable.lengths().filter(|(it, _)| matters(it)) {
                 let coordinate = self.get(dimension).and_then(|it| Some((&it.name, it.length(dimension)?)));
                 let (other, wanted) = *first.entry(dimension).or_insert(coordinate.unwrap_or((name, length)));
                 if length != wanted {
@@ -244,6 +244,16 @@ impl Store {
         for Variable { dimensions, array, orders, .. } in self.variables.values_mut() {
             let along = (0..orders.len()).filter(|&at| dimensions[at] == axis && Some(array.shape()[at]) == length);
             along.for_each(|at| orders[at] = order.clone());
+        }
+    }
+
+    /// Has each variable along `period` that may vary in time, and each label along it, read along `time` with these periods.
+    pub fn read_by_step(&mut self, periods: &Arc<[u64]>) {
+        let may_vary = |it: &&mut Variable| !is_known(&it.name) || axes_of(&it.name).contains(&"time");
+        for variable in self.variables.values_mut().filter(|it| it.length("time").is_none()).filter(may_vary) {
+            if let Some(at) = variable.dimensions.iter().position(|it| it == "period") {
+                (variable.dimensions[at], variable.orders[at]) = ("time".into(), Order::of_places(periods.clone()));
+            }
         }
     }
 
@@ -345,7 +355,25 @@ fn listed_labels(attributes: &Map<String, Value>) -> impl Iterator<Item = String
 
 impl Variable {
     pub fn length(&self, dimension: &str) -> Option<u64> {
-        Some(self.array.shape()[self.dimensions.iter().position(|name| name == dimension)?])
+        self.lengths().find_map(|(name, length)| (name == dimension).then_some(length))
+    }
+
+    fn lengths(&self) -> impl DoubleEndedIterator<Item = (&String, u64)> + ExactSizeIterator {
+        let sides = self.dimensions.iter().zip(self.array.shape()).zip(&self.orders);
+        sides.map(|((name, &stored), order)| (name, order.length(stored)))
+    }
+
+    /// The most places that a chunk has along a dimension.
+    pub fn chunk_length(&self, dimension: &str) -> u64 {
+        let Some(at) = self.dimensions.iter().position(|name| name == dimension) else { return 1 };
+        // A chunk has at least one, so there are as many chunks as places only if none has more.
+        let (stored, chunks) = (self.array.shape()[at], self.array.chunk_grid_shape()[at]);
+        let first = self.array.chunk_shape(&vec![0; self.dimensions.len()]).map_or(1, |shape| shape[at].get());
+        first.max(stored.div_ceil(chunks.max(1)))
+    }
+
+    pub fn adjustments(&self) -> &[Arc<Adjustment>] {
+        &self.adjustments
     }
 
     pub fn is_scalar(&self) -> bool {
@@ -394,7 +422,7 @@ impl Variable {
     pub fn read_unchanged<const N: usize>(&self, axes: &[(&str, Range<u64>); N]) -> Result<Field<N>> {
         self.check_axes(&axes.each_ref().map(|(name, _)| *name))?;
         let (mut ranges, mut strides, mut stride) = (Vec::new(), [0; N], 1_usize);
-        for ((dimension, &length), order) in self.dimensions.iter().zip(self.array.shape()).zip(&self.orders).rev() {
+        for ((dimension, length), order) in self.lengths().zip(&self.orders).rev() {
             let axis = axes.iter().position(|(name, _)| name == dimension);
             let range = axis.map_or(0..1, |axis| axes[axis].1.clone());
             if range.end > length {
@@ -413,7 +441,7 @@ impl Variable {
         let mut field = Field { values, strides };
         for (axis, (name, range)) in axes.iter().enumerate() {
             let order = self.order(name);
-            if order.is_other() && !field.values.is_empty() {
+            if order.is_other() && range.end - range.start > 1 && !field.values.is_empty() {
                 let Range { start, end } = order.hull(range.clone());
                 let places = Vec::from_iter(range.clone().map(|at| (order.place(at) - start) as usize));
                 field = field.pick(axis, (end - start) as usize, &places);
@@ -430,11 +458,11 @@ impl Variable {
 
     /// The files of the chunks that these ranges meet, all along any other axis, by their paths within its folder.
     pub fn chunks(&self, axes: &[(&str, Range<u64>)]) -> Result<impl Iterator<Item = String> + use<'_>> {
-        let within = |(dimension, &length): (&String, &u64)| match axes.iter().find(|(name, _)| name == dimension) {
+        let within = |(dimension, length): (&String, u64)| match axes.iter().find(|(name, _)| name == dimension) {
             Some((_, range)) => self.order(dimension).hull(range.start.min(length)..range.end.min(length)),
-            None => 0..length,
+            None => self.order(dimension).hull(0..length),
         };
-        let ranges = Vec::from_iter(self.dimensions.iter().zip(self.array.shape()).map(within));
+        let ranges = Vec::from_iter(self.lengths().map(within));
         let chunks = self.array.chunks_in_array_subset(&ArraySubset::new_with_ranges(&ranges)).ok().flatten();
         let are_few =
             |chunks: &ArraySubset| chunks.shape().iter().fold(1, |n, &side| side.saturating_mul(n)) <= MOST_CHUNKS;
@@ -546,6 +574,16 @@ impl<const N: usize> Field<N> {
                 (0..length).for_each(|at| own[at * step] = join(own[at * step], theirs[at * other_step]));
             }
         }
+    }
+
+    /// Whether a place along an axis, which has so many, has the very bits of the place before.
+    pub fn repeats_along(&self, axis: usize, length: usize, place: usize) -> bool {
+        let run = self.strides[axis];
+        let repeats = |slab: &[f64]| {
+            let pairs = slab[(place - 1) * run..].iter().zip(&slab[place * run..][..run]);
+            pairs.fold(true, |all, (one, other)| all & (one.to_bits() == other.to_bits()))
+        };
+        run == 0 || self.values.chunks(run * length).all(repeats)
     }
 
     pub fn is_same(&self, other: &Self, shape: [usize; N]) -> bool {

@@ -7,6 +7,7 @@ use crate::{
     axis::coordinate,
     calendar::{Calendar, DAY, ambiguity},
     invalid,
+    periods::Periods,
     store::{Store, Variable},
     units,
 };
@@ -24,7 +25,7 @@ const UNITS: [(&str, f64); 7] = [
 /// No longer unit has one length.
 const WEEK: f64 = 7.0 * DAY;
 /// The part of a step by which its bounds may miss its neighbour's.
-const ROUNDING: f64 = 1e-4;
+pub(crate) const ROUNDING: f64 = 1e-4;
 /// A date's year has sixteen bits.
 const LAST_DAY: f64 = 65_000.0 * 360.0;
 
@@ -38,6 +39,9 @@ pub(crate) struct Times {
     /// It is empty if all are.
     pub is_transient: Vec<bool>,
     pub dates: Option<Dates>,
+    pub periods: Option<Periods>,
+    /// Where the first step begins, by the store's own numbers. It is 0 with dates.
+    start: f64,
 }
 
 /// The attributes by which CF's conventions make dates of a model's times.
@@ -93,6 +97,12 @@ impl Clock {
         self.epoch + convert(ticks, self.tick, 1.0)
     }
 
+    /// Those of the same date in another calendar, if that has it.
+    fn seconds_in(self, calendar: Calendar, ticks: f64) -> Option<f64> {
+        let seconds = Some(self.seconds(ticks)).filter(|it| (0.0..LAST_DAY * DAY).contains(it))?;
+        calendar.parse(&self.calendar.format(seconds))
+    }
+
     fn ticks(self, seconds: f64) -> f64 {
         convert(seconds - self.epoch, 1.0, self.tick)
     }
@@ -121,7 +131,10 @@ impl Clock {
 /// Refuses an epoch that programs read in different ways. A model that is stored keeps the dates that it has.
 pub(crate) fn check_epochs(store: &Store) -> Result<()> {
     let Some(time) = store.get("time").filter(|it| !it.is_scalar() && units::is_dated(it)) else { return Ok(()) };
-    for variable in [Some(time), store.get(time.text("bounds")), store.get("start_time")].into_iter().flatten() {
+    let of_periods = store.get("period").map_or("", |it| it.text("bounds"));
+    let bounded = if of_periods.is_empty() { "" } else { "period" };
+    let names = ["time", time.text("bounds"), "start_time", "period_start", "period_end", of_periods, bounded];
+    for variable in names.into_iter().filter_map(|name| store.get(name)) {
         let (name, units) = (&variable.name, units::unit_of(variable));
         if let Some(why) = units.to_lowercase().split_once("since").and_then(|(_, epoch)| ambiguity(epoch)) {
             return Err(invalid!("{name} is in {units:?}, but {why}"));
@@ -155,18 +168,18 @@ fn unit_of_k(store: &Store) -> Result<f64> {
     })
 }
 
-/// So many dates of a variable along `time`, as ISO 8601 has them, or durations in seconds.
-pub(crate) fn as_text(dates: &Variable, count: u64) -> Result<Vec<String>> {
+/// So many dates of a variable along an axis, as ISO 8601 has them, or durations in seconds.
+pub(crate) fn as_text(dates: &Variable, axis: &str, count: u64) -> Result<Vec<String>> {
     if units::is_duration(dates) {
         let tick = tick_of(dates)?;
-        return Ok(dates.list("time", count)?.into_iter().map(|it| format!("{} s", convert(it, tick, 1.0))).collect());
+        return Ok(dates.list(axis, count)?.into_iter().map(|it| format!("{} s", convert(it, tick, 1.0))).collect());
     }
     let clock = Clock::of(dates)?;
     let text = |ticks| match clock.seconds(ticks) {
         seconds if (0.0..LAST_DAY * DAY).contains(&seconds) => clock.calendar.format(seconds),
         _ => "NaT".into(),
     };
-    Ok(dates.list("time", count)?.into_iter().map(text).collect())
+    Ok(dates.list(axis, count)?.into_iter().map(text).collect())
 }
 
 /// Between two units. It is exact where one is a whole number of the other.
@@ -176,21 +189,61 @@ fn convert(time: f64, from: f64, to: f64) -> f64 {
 }
 
 impl Times {
-    pub fn read(store: &Store) -> Result<Self> {
+    /// Of a store whose `periods` have been [spread](Periods::spread).
+    pub fn read(store: &Store, periods: Option<Periods>) -> Result<Self> {
         let times = Self::of_coordinate(store)?;
         let flags = store.get("transient").map_or(Ok(Vec::new()), |it| it.list("time", times.ends.len() as u64))?;
         if flags.iter().any(|flag| flag.is_nan()) {
             return Err(invalid!("transient lacks a value for some step; give true or false for each"));
         }
-        Ok(Self { is_transient: flags.into_iter().map(|flag| flag > 0.0).collect(), ..times })
+        Ok(Self { is_transient: flags.into_iter().map(|flag| flag > 0.0).collect(), periods, ..times })
     }
 
-    fn of_coordinate(store: &Store) -> Result<Self> {
+    /// A time since the start, as the store would give it.
+    pub fn moment(&self, time: f64) -> String {
+        self.dates.as_ref().map_or_else(|| (self.start + time).to_string(), |dates| dates.at(time))
+    }
+
+    /// For a message.
+    pub fn describe(&self, step: usize) -> String {
+        let before = step.checked_sub(1).map_or(0.0, |before| self.ends[before]);
+        format!("step {step}, from {} to {},", self.moment(before), self.moment(self.ends[step]))
+    }
+
+    /// A variable's dates, durations or numbers as times since the start. If it states no unit, it has that of its `parent`.
+    pub fn moments(&self, store: &Store, given: &Variable, parent: &Variable, values: Vec<f64>) -> Result<Vec<f64>> {
+        let (name, stated) = (&given.name, if units::unit_of(given).is_empty() { parent } else { given });
+        if !values.iter().all(|it| it.is_finite()) {
+            return Err(invalid!("{name} lacks a value"));
+        }
+        match (self.dates.as_ref().and_then(Dates::clock), units::is_dated(stated)) {
+            (Some(clock), true) => {
+                let own = Clock::of(stated)?;
+                let moment = |ticks| Some(clock.ticks(own.seconds_in(clock.calendar, ticks)?));
+                let all = values.into_iter().map(moment).collect::<Option<_>>();
+                all.ok_or_else(|| invalid!("{name} has a value that is no date in the calendar of time"))
+            }
+            (None, false) => {
+                let time = store.require("time")?;
+                let [own, usual] = [stated, time].map(|it| units::seconds_in(units::unit_of(it)));
+                let [from, to] = match own {
+                    Some(own) if usual != Some(own) || units::is_duration(time) => [own, unit_of_k(store)?],
+                    _ => [1.0; 2],
+                };
+                Ok(values.into_iter().map(|it| convert(it, from, to) - self.start).collect())
+            }
+            (Some(_), false) => Err(invalid!("time is dates, so {name} must be dates too")),
+            (None, true) => Err(invalid!("{name} is dates, so time must be dates too")),
+        }
+    }
+
+    /// With no flags and no periods.
+    pub fn of_coordinate(store: &Store) -> Result<Self> {
         let (mut ends, time) = (coordinate(store, "time")?, store.require("time")?);
         if units::is_dated(time) {
             return Self::of_dates(store, time, ends);
         }
-        let mut source = time;
+        let (mut source, mut zero) = (time, 0.0);
         if let Some(bounds) = bounds_of(store, time)? {
             let [own, usual] = [bounds, time].map(|it| units::seconds_in(units::unit_of(it)));
             // Durations are saved in a unit of xarray's choice, which says nothing of plain numbers beside them.
@@ -201,7 +254,7 @@ impl Times {
                 return Err(invalid!("{} must be in the units of time", bounds.name));
             }
             let edges = edges(bounds, ends.len())?;
-            ends = edges[1..].iter().map(|end| end - edges[0]).collect();
+            (ends, zero) = (edges[1..].iter().map(|end| end - edges[0]).collect(), edges[0]);
         } else if let Some(start) = store.get("start_time").filter(|it| !units::is_dated(it) && it.holds_numbers())
             && !is_a_date_in_digits(start, ends[0])
         {
@@ -218,6 +271,7 @@ impl Times {
                 ));
             }
             ends.iter_mut().for_each(|end| *end -= start);
+            zero = start;
         }
         if !ends[0].is_finite() || ends[0] <= 0.0 || !ends.is_sorted_by(|a, b| a < b) {
             return Err(invalid!(
@@ -228,9 +282,12 @@ impl Times {
         if units::is_duration(source) {
             let unit = unit_of_k(store)?;
             let tick = tick_of(source)?;
-            ends.iter_mut().chain(&mut durations).for_each(|time| *time = convert(*time, tick, unit));
+            ends.iter_mut()
+                .chain(&mut durations)
+                .chain([&mut zero])
+                .for_each(|time| *time = convert(*time, tick, unit));
         }
-        Ok(Self { durations, ends, ..Self::default() })
+        Ok(Self { durations, ends, start: zero, ..Self::default() })
     }
 
     fn of_dates(store: &Store, time: &Variable, mut ends: Vec<f64>) -> Result<Self> {
@@ -248,9 +305,7 @@ impl Times {
             ends = edges(bounds, ends.len())?.into_iter().map(|edge| clock.ticks(own.seconds(edge))).collect();
             start = Some(ends.remove(0));
         } else if let Some(given) = store.get("start_time") {
-            let own = Clock::of(given)?;
-            let seconds = Some(own.seconds(given.list("", 1)?[0])).filter(|it| (0.0..LAST_DAY * DAY).contains(it));
-            let seconds = seconds.and_then(|it| clock.calendar.parse(&own.calendar.format(it)));
+            let seconds = Clock::of(given)?.seconds_in(clock.calendar, given.list("", 1)?[0]);
             start =
                 Some(clock.ticks(seconds.ok_or_else(|| invalid!("start_time is no date in the calendar of time"))?));
         }
@@ -269,15 +324,17 @@ impl Times {
         Ok(Self {
             durations: steps(start, &ends).map(|ticks| convert(ticks, clock.tick, unit)).collect(),
             ends: ends.iter().map(|end| convert(end - start, clock.tick, unit)).collect(),
-            is_transient: Vec::new(),
             dates: Some(Dates { units, calendar }),
+            ..Self::default()
         })
     }
 }
 
-fn bounds_of<'a>(store: &'a Store, time: &Variable) -> Result<Option<&'a Variable>> {
+/// Of `time` or `period`.
+pub(crate) fn bounds_of<'a>(store: &'a Store, time: &Variable) -> Result<Option<&'a Variable>> {
     match time.text("bounds") {
         "" => Ok(None),
+        name if time.name == "period" => store.require(name).map(Some),
         name => store.get(name).map(Some).ok_or_else(|| {
             invalid!(
                 "time has its bounds in {name:?}, which the model lacks; add that variable or, if each time is the end \

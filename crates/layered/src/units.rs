@@ -152,7 +152,7 @@ fn check_is_no_total(variable: &Variable, store: &Store) -> Result<()> {
         && time_of(variable).is_none()
         && sums_over_time(variable.text("cell_methods"));
     let is_a_rate = |times: Times| times.durations.iter().all(|it| (it - 1.0).abs() < 1e-9);
-    if is_total && !(variable.length("time").is_some() && Times::read(store).is_ok_and(is_a_rate)) {
+    if is_total && !(variable.length("time").is_some() && Times::of_coordinate(store).is_ok_and(is_a_rate)) {
         return Err(invalid!(
             "by its cell_methods {} is a sum over time; give it for each unit of time, with units such as \"m/d\"",
             variable.name

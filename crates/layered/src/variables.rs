@@ -12,7 +12,8 @@ const OF_WELLS_IN_TIME: &[&str] = &["well", "time"];
 const OF_OBSERVATIONS: &[&str] = &["observation"];
 
 /// These label a model even if they are not saved as coordinates.
-pub(crate) const LABELS: [&str; 3] = ["well_name", "observation_name", "start_time"];
+pub(crate) const LABELS: [&str; 6] =
+    ["well_name", "observation_name", "start_time", "step_period", "period_start", "period_end"];
 
 /// Variables that come all together or not at all, and the dimensions along which they may vary.
 const VARIABLES: &[(&[&str], &[&str])] = &[

@@ -10,7 +10,7 @@ use zarrs::{
 };
 
 use super::{DESCRIPTION, arrays::array};
-use crate::{fitting, invalid, location::Location, store::Store, units::OF_MODFLOW};
+use crate::{fitting, invalid, location::Location, periods::Periods, store::Store, units::OF_MODFLOW};
 
 /// The cells of a chunk along `y` and along `x`: about those of a block's window.
 const CHUNK_SIDE: u32 = 256;
@@ -53,23 +53,29 @@ impl ModelWriter {
         self.write_chunks(dimension, &description, None, &names)
     }
 
-    /// A variable that also varies along `time`, one step after another.
+    /// A variable whose first dimension is `time` or `period`, one step or period after another.
     pub fn write_in_time(&self, name: &str, dimensions: &[&str], of_step: impl Fn(usize) -> Vec<f64>) -> Result<()> {
-        let description = self.describe(name, &[&["time"], dimensions].concat())?;
-        (0..self.sizes["time"])
+        let description = self.describe(name, dimensions)?;
+        (0..self.sizes[dimensions[0]])
             .try_for_each(|step| self.write_chunks(name, &description, Some(step.into()), &of_step(step as usize)))
     }
 
     /// Says that the model is right only for the values that have been written.
     pub fn mark_as_fitted(&self) -> Result<()> {
-        self.write(Origin::FITTED, &[], &[fitting::checksum(&Store::open(&self.location.name, None)?)?])
+        let mut store = Store::open(&self.location.name, None)?;
+        Periods::spread(&mut store)?;
+        self.write(Origin::FITTED, &[], &[fitting::checksum(&store)?])
     }
 
     fn describe(&self, name: &str, dimensions: &[&str]) -> Result<Value> {
         let shape = Vec::from_iter(dimensions.iter().map(|&dimension| self.sizes[dimension]));
         let chunk = Vec::from_iter(dimensions.iter().zip(&shape).map(|(&dimension, &size)| match dimension {
             "y" | "x" if dimensions.len() > 1 => size.min(CHUNK_SIDE),
-            _ if dimensions.len() > 1 && (dimension == "time" || dimension.ends_with("_system")) => 1,
+            _ if dimensions.len() > 1
+                && (["time", "period"].contains(&dimension) || dimension.ends_with("_system")) =>
+            {
+                1
+            }
             _ => size,
         }));
         let mut description = array(dimensions, &shape, &chunk);

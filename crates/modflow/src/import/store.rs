@@ -54,8 +54,12 @@ pub(super) fn write_variables(
     let dimension =
         |systems: &[Kind]| systems[0].system().filter(|_| systems.len() > 1).map(|(dimension, _)| dimension);
     let mut sizes = vec![("layer", layers), ("y", rows), ("x", columns), ("well", wells.len()), ("time", times.len())];
+    // Stresses that hold for several steps are written once.
+    let has_periods = (2..times.len()).contains(&changes.len());
+    sizes.push(("period", changes.len()));
     sizes.extend(groups.iter().filter_map(|systems| Some((dimension(systems)?, systems.len()))));
-    let store = ModelWriter::create(path, &sizes, &["dy", "dx"], units(model))?;
+    let store =
+        ModelWriter::create(path, &sizes, &["dy", "dx", "step_period"][..2 + usize::from(has_periods)], units(model))?;
 
     store.write("layer", &["layer"], &Vec::from_iter((1..=layers).map(|layer| layer as f64)))?;
     for (axis, [centres, widths]) in [("y", &ground.y), ("x", &ground.x)] {
@@ -73,6 +77,10 @@ pub(super) fn write_variables(
     by_node.extend((k_y != k).then_some(("k_y", &k_y)));
     if !times.is_empty() {
         store.write("time", &["time"], times)?;
+    }
+    let period_of = |step| changes.partition_point(|&(first, _)| first <= step) - 1;
+    if has_periods {
+        store.write("step_period", &["time"], &Vec::from_iter((0..times.len()).map(|step| period_of(step) as f64)))?;
     }
     if history.is_transient.contains(&false) {
         store.write("transient", &["time"], &Vec::from_iter(history.is_transient.iter().map(|&it| f64::from(it))))?;
@@ -97,8 +105,7 @@ pub(super) fn write_variables(
         store.write("well_x", &["well"], &along(2, &|column| ground.x[0][column]))?;
     }
     let none = BTreeMap::new();
-    let at_step =
-        |kind, step| changes[changes.partition_point(|&(first, _)| first <= step) - 1].1.0.get(&kind).unwrap_or(&none);
+    let at_step = |kind, step| changes[period_of(step)].1.0.get(&kind).unwrap_or(&none);
     for systems in groups {
         let mut dimensions = Vec::from_iter(dimension(systems));
         if let [dimension] = dimensions[..] {
@@ -125,8 +132,10 @@ pub(super) fn write_variables(
             // What does not vary along time is read only once.
             if changes.iter().all(|&(step, _)| systems.iter().all(|&kind| entries(kind, step).eq(entries(kind, 0)))) {
                 store.write(name, &dimensions, &values(0))?;
+            } else if has_periods {
+                store.write_in_time(name, &[&["period"], &*dimensions].concat(), |period| values(changes[period].0))?;
             } else {
-                store.write_in_time(name, &dimensions, values)?;
+                store.write_in_time(name, &[&["time"], &*dimensions].concat(), values)?;
             }
         }
     }
