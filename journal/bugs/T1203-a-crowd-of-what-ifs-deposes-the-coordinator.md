@@ -12,6 +12,9 @@ Tests: `crates/node/src/etcd/tests.rs::a_crowd_of_clients_opens_few_connections_
 
 **Fix.** A worker makes eight calls at a time for its clients, and eight more that need no majority, on connections that stay open. The protocol has its own, and waits for no turn. Watchers back off.
 
-**Cost.** A worker answers at most eight linearizable reads in each round trip of etcd's. The night's own reads wait in line with the others, and users get no fair shares.
+**Cost.** Users get no fair shares.
 
 **Measured** once afterwards, on two crowded cores: no command failed and the coordinator stayed. The night took 16.5 s, and 1.8 alone, so the mark of 1.5 times is missed.
+
+The night's own reads waited in line with the crowd's, eight to a round trip. Now all reads that wait go together in the next call, so none needs a priority.
+On 16 shared cores the night took 3.5 s beside the crowd, for 1.1 alone. It now takes 1.9, 2.3 and 2.0 s in one run, for 1.2, and etcd uses 5 s of processor for 9. The mark is still missed.

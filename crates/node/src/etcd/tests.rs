@@ -250,17 +250,46 @@ async fn a_crowd_of_clients_opens_few_connections_and_the_protocol_waits_for_non
     let (etcd, mut calls, before) = (Arc::new(etcd), tokio::task::JoinSet::new(), opened.load(Relaxed));
     for _ in 0..300 {
         let etcd = etcd.clone();
-        calls.spawn(async move { etcd.transact_in_turn(etcd.await_turn(&get("k/")).await, &get("k/")).await });
+        calls.spawn(async move { for_a_client(&etcd, put("j/1", "a client's")).await });
     }
     // A call that times out on a starved machine takes the idle connections with it.
     let failures = calls.join_all().await.iter().filter(|it| !matches!(it, Ok(Some(_)))).count();
     assert!((opened.load(Relaxed) - before) as usize <= gateway::CLIENT_CALLS_AT_ONCE * (2 + failures));
 
-    let mut all_turns = Vec::new();
-    for _ in 0..gateway::CLIENT_CALLS_AT_ONCE {
-        all_turns.push(etcd.await_turn(&get("k/")).await);
-    }
-    assert!(timeout(JOIN_GAP, etcd.await_turn(&get("k/"))).await.is_err());
+    let _all_turns = take_all_turns(&etcd).await;
+    assert!(timeout(JOIN_GAP, for_a_client(&etcd, get("k/"))).await.is_err());
     assert!(insist(&etcd, put("k/1", "the coordinator's")).await.unwrap().held);
-    drop(timeout(PATIENCE, etcd.await_turn(&Transaction { may_lag: true, ..get("k/") })).await.unwrap());
+    timeout(PATIENCE, for_a_client(&etcd, Transaction { may_lag: true, ..get("k/") })).await.unwrap().unwrap();
+}
+
+async fn for_a_client(etcd: &Arc<Etcd>, transaction: Transaction) -> Result<Option<Outcome>> {
+    etcd.clone().transact_for_a_client(&tokio::runtime::Handle::current(), transaction).await
+}
+
+async fn take_all_turns(etcd: &Etcd) -> tokio::sync::SemaphorePermit<'_> {
+    etcd.clients.lanes[0].turns.acquire_many(gateway::CLIENT_CALLS_AT_ONCE as u32).await.unwrap()
+}
+
+#[tokio::test]
+async fn reads_that_wait_together_each_get_what_they_would_alone_and_see_what_was_written_meanwhile() {
+    let cluster = Cluster::start(1);
+    let etcd = Arc::new(cluster.found(&[0], "ours").await);
+    let reads = |prefixes: &[&str]| Transaction { reads: prefixes.iter().map(|&it| it.into()).collect(), ..get("") };
+    let listing = |prefix| Transaction { listed: Some("k/"), ..get(prefix) };
+    let all = [get("k/1"), reads(&["l/", "k/"]), listing("l/"), get("none"), listing("m/"), listing("l/"), get("k/10")];
+    let seen = |it: Outcome| Vec::from_iter(it.entries.into_iter().map(|it| (it.key, it.value, it.revision)));
+
+    let (all_turns, mut calls) = (take_all_turns(&etcd).await, Vec::new());
+    for read in all.clone() {
+        let etcd = etcd.clone();
+        calls.push(tokio::spawn(async move { for_a_client(&etcd, read).await }));
+    }
+    for key in ["k/1", "k/10", "k/2", "l/1", "m/1"] {
+        insist(&etcd, put(key, key)).await.unwrap();
+    }
+    drop(all_turns);
+    for (read, call) in all.into_iter().zip(calls) {
+        let together = call.await.unwrap().unwrap().expect("etcd is up");
+        assert_eq!(seen(together), seen(insist(&etcd, read).await.unwrap()));
+    }
 }

@@ -229,23 +229,15 @@ impl Handle {
     }
 
     pub(super) async fn transact(&self, transaction: Transaction) -> Result<Outcome, Refusal> {
-        let alarm = self.0.commands.clone();
-        let turn = match &self.0.services.store {
-            Store::Etcd(etcd) => Some((etcd.clone(), etcd.await_turn(&transaction).await)),
-            Store::Memory(_) => None,
+        let outcome = match &self.0.services.store {
+            Store::Etcd(etcd) => etcd.clone().transact_for_a_client(&self.0.thread.runtime, transaction).await,
+            Store::Memory(_) => self.0.services.store.transact(transaction).await,
         };
-        self.with_services(|services| async move {
-            let outcome = match turn {
-                Some((etcd, turn)) => etcd.transact_in_turn(turn, &transaction).await,
-                None => services.store.transact(transaction).await,
-            };
-            // A worker that holds no seat would otherwise never start again, and a restore would wait for it.
-            if let Err(error @ Error::StoreRestored) = &outcome {
-                alarm.send(Command::Fail(error.clone())).ok();
-            }
-            outcome.map_err(|error| Refusal::OutOfReach(error.to_string()))?.ok_or(Refusal::Unavailable)
-        })
-        .await
+        // A worker that holds no seat would otherwise never start again, and a restore would wait for it.
+        if let Err(error @ Error::StoreRestored) = &outcome {
+            self.0.commands.send(Command::Fail(error.clone())).ok();
+        }
+        outcome.map_err(|error| Refusal::OutOfReach(error.to_string()))?.ok_or(Refusal::Unavailable)
     }
 
     /// Returns once the blob is synced here. That says nothing of the mirror, to which it has only been offered.
