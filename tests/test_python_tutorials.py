@@ -26,6 +26,7 @@ def script(page):
         ("tutorials/modflow.md", "5200.0 out", ["valley.hds", "heads.png"]),
         ("tutorials/flows.md", "other zones", ["water-table.png", "water-table.tif", "county.cbc"]),
         ("tutorials/calibration.md", "the misfit fell", ["valley.jcb", "heads.jcb"]),
+        ("tutorials/coupling.md", "2024-06-30", []),
         ("install.md", "", ["heads.npy"]),
         ("models.md", "north", ["heads.nc"]),
         ("nights.md", "recharge", ["heads.zarr/zarr.json"]),

@@ -284,9 +284,11 @@ class Cluster:
                 self.delete(model)
 
     def _run(self, name: str, /, *arguments: object, **options: Any) -> Any:
-        options |= {"api": ",".join(self.urls) or None, "credentials": self.credentials, "patience": self.patience_s}
-        options["gateways"] = self.gateways
-        return command.run(name, *arguments, **options)
+        return command.run(name, *arguments, **options | self._flags())
+
+    def _flags(self) -> dict[str, Any]:
+        api = ",".join(self.urls) or None
+        return {"api": api, "credentials": self.credentials, "patience": self.patience_s, "gateways": self.gateways}
 
     def _name(self, model: Model | str) -> str:
         """Numbers mean nothing in another cluster, so a `Model` is first held against the one that has its number here.

@@ -8,8 +8,9 @@ mod server;
 
 use freewheel_client::{self as client, advancing, blocking, caller, hedge};
 pub use freewheel_client::{
-    Access, Afterwards, Among, Chart, Client, Cut, Destination, FileOrder, FileWriter, Heard, KnownAs, Layered,
-    Prepared, Progress, ReadBy, Reader, Saved, Series, SeriesRun, Source, TimeSlot, Vectors,
+    Access, Afterwards, Among, Chart, Client, Coupling, Cut, Destination, FileOrder, FileWriter, Heard, KnownAs,
+    Layered, Prepared, Progress, ReadBy, Reader, Saved, Series, SeriesRun, Source, TimeSlot, Vectors, Wanted,
+    fresh_key,
 };
 pub use freewheel_protocol::name_bytes;
 pub use freewheel_wire::{Error, ErrorKind, Result, json};

@@ -182,6 +182,11 @@ impl Holders {
         std::future::pending().await
     }
 
+    /// The addresses of those that have the block, its home first.
+    pub async fn of(&self, block: BlockId) -> Result<Vec<String>> {
+        Ok(self.holders(block, &self.places_near(block, None).await?, Whom::HomeFirst))
+    }
+
     /// The address of the block's home, as far as is known, or else of a worker that stands in for it.
     pub async fn home(&self, block: BlockId) -> Result<Option<String>> {
         let places = self.places_near(block, None).await?;

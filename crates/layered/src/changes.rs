@@ -3,13 +3,14 @@
 
 use std::{ops::Range, sync::Arc};
 
-use freewheel_model::{Layout, Multiplier, Result, Span, StatedUnits, Zone, limit};
+use freewheel_model::{BlockId, Hash, Layout, Multiplier, Result, Span, StatedUnits, Zone, limit};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Aquifer,
+    Aquifer, Input, Sent,
     axis::coordinate,
     boundaries::KINDS,
+    inputs::is_input,
     invalid,
     periods::Periods,
     store::{Field, Store, wide},
@@ -73,6 +74,7 @@ pub enum Name {
 enum Amount {
     Number(f64),
     Field(String),
+    Sent(Sent),
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -93,6 +95,8 @@ pub(crate) struct Adjustment {
     number: f64,
     /// A store, and its variable.
     pub field: Option<(Store, String)>,
+    /// In place of both, with its variable.
+    sent: Option<(Sent, String)>,
 }
 
 impl Name {
@@ -122,6 +126,23 @@ impl Change {
     pub fn field_mut(&mut self) -> Option<&mut String> {
         let mut amounts = [&mut self.set, &mut self.scale, &mut self.add].into_iter().flatten();
         amounts.find_map(|amount| if let Amount::Field(path) = amount { Some(path) } else { None })
+    }
+
+    /// Sets an input to the values in these sheets.
+    pub fn to_sent(Input { variable, system, .. }: &Input, sent: Vec<(BlockId, Hash)>) -> Self {
+        let (row, column, layer, step, period, well, scale, add) = Default::default();
+        let system = system.as_ref().map(|(_, name)| Name::Text(name.clone()));
+        let set = Some(Amount::Sent(Sent { sent, sheets: None }));
+        Self { variable: variable.clone(), row, column, layer, step, period, system, well, set, scale, add }
+    }
+
+    pub fn is_sent(&self) -> bool {
+        matches!(self.set, Some(Amount::Sent(_)))
+    }
+
+    /// With its variable.
+    pub fn sent_mut(&mut self) -> Option<(&str, &mut Sent)> {
+        if let Some(Amount::Sent(sent)) = &mut self.set { Some((&self.variable, sent)) } else { None }
     }
 
     /// All that can be told without the model's store.
@@ -174,7 +195,11 @@ impl Change {
             limits.push((axis, span.within(name, u64::MAX)?));
         }
         let number = if let Amount::Number(number) = *amount { number } else { 1.0 };
-        Ok(Adjustment { operation, limits, period: None, number, field: None })
+        let sent = if let Amount::Sent(sent) = amount { Some((sent.clone(), variable.clone())) } else { None };
+        if sent.is_some() && !(operation == Operation::Set && is_input(variable)) {
+            return Err(invalid!("values that were sent can only `set` a stress or the storage"));
+        }
+        Ok(Adjustment { operation, limits, period: None, number, field: None, sent })
     }
 }
 
@@ -204,8 +229,14 @@ impl Aquifer {
             multipliers.iter().flat_map(|it| std::iter::repeat(it).zip(&names))
         {
             let limits = vec![("y", wide(&tile.rows)), ("x", wide(&tile.columns)), ("layer", wide(layers))];
-            let mut adjustment =
-                Adjustment { operation: Operation::Scale, limits, period: None, number: *factor, field: None };
+            let mut adjustment = Adjustment {
+                operation: Operation::Scale,
+                limits,
+                period: None,
+                number: *factor,
+                field: None,
+                sent: None,
+            };
             adjustment.field = field.as_ref().map(|(path, _)| self.open_field(path, name, &adjustment)).transpose()?;
             self.store.adjustments_of(name)?.push(adjustment.into());
         }
@@ -415,6 +446,10 @@ impl Adjustment {
         let (part, number) = (axes.each_ref().map(|(axis, window)| self.along(axis, window.clone())), self.number);
         if part.iter().any(Range::is_empty) {
             return Ok(());
+        }
+        if let Some((sent, variable)) = &self.sent {
+            let set = |sent| values.combine(&sent, part, shape, |value, it| if it.is_nan() { value } else { it });
+            return sent.read(variable, axes).map(|sent| sent.map_or((), set));
         }
         let field = self.field.as_ref().map(|(store, name)| store.require(name)?.read(axes.clone()));
         let field = field.unwrap_or_else(|| Ok(Field::constant(1.0)))?;

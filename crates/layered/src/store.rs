@@ -521,6 +521,10 @@ impl Variable {
 }
 
 impl<const N: usize> Field<N> {
+    pub fn new(values: Vec<f64>, strides: [usize; N]) -> Self {
+        Self { values, strides }
+    }
+
     pub fn constant(value: f64) -> Self {
         Self { values: vec![value], strides: [0; N] }
     }

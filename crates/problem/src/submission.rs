@@ -68,9 +68,10 @@ impl Submission {
 
     /// The request as JSON, if the cluster could repeat it unaided at other sites. A series repeats its own members.
     pub fn to_be_repeated(&self) -> Option<String> {
-        let JobRequest { edits, rhs, x0, member, .. } = &self.request;
+        let JobRequest { edits, rhs, x0, member, changes, .. } = &self.request;
         let is_short = edits.len() < JobSpec::MOST_ORIGINAL_BYTES / 8;
-        (is_short && rhs.is_none() && x0.is_none() && member.is_none()).then_some(())?;
+        let has_uploads = rhs.is_some() || x0.is_some() || changes.iter().any(|change| change.is_sent());
+        (is_short && !has_uploads && member.is_none()).then_some(())?;
         let mut fields = serde_json::json!(self.request);
         fields.as_object_mut()?.retain(|name, value| !value.is_null() && name != "follows");
         Some(fields.to_string()).filter(|text| text.len() <= JobSpec::MOST_ORIGINAL_BYTES)

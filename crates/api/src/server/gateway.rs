@@ -96,6 +96,7 @@ pub(crate) struct Gateway {
     pub(super) surveys: Turns,
     pub(super) listings: super::listing::Listings,
     pub(super) loaded_stores: super::rights::LoadedStores,
+    pub(super) sheets: super::coupling::Sheets,
     pub(super) watches: super::watch::Watches,
     /// What its commissions have found, if that was too long to be sent.
     pub(super) findings: Mutex<BTreeMap<String, Box<RawValue>>>,
@@ -143,6 +144,7 @@ impl Gateway {
             surveys: Turns::new(4),
             listings: Default::default(),
             loaded_stores: Default::default(),
+            sheets: Default::default(),
             watches: Default::default(),
             findings: Mutex::default(),
             taking_commissions: Mutex::default(),

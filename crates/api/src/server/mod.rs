@@ -8,6 +8,7 @@ mod checkup;
 mod chores;
 mod cluster;
 mod commissions;
+mod coupling;
 mod doorman;
 mod elsewhere;
 mod exports;
@@ -111,6 +112,7 @@ fn routes() -> Routes {
         observations::routes(),
         exports::routes(),
         flows::routes(),
+        coupling::routes(),
     ];
     parts.into_iter().fold(Routes::with_openapi(<Description as utoipa::OpenApi>::openapi()), Routes::merge)
 }

@@ -68,6 +68,7 @@ pub(super) async fn follow(
             batch.each(&edited.layout, |block| edited.clone().rhs(block, gallery.clone(), past.as_ref())).await
         }
         Recipe::Forced(forced, edits) => {
+            let forced = gateway.with_sheets(&client, forced, commission).await?;
             let forcer = Forcer::open(gateway, forced, edits).await?;
             forcer
                 .clone()

@@ -5,6 +5,7 @@ mod batches;
 mod cells;
 mod cluster;
 mod columns;
+mod couple;
 mod doctor;
 mod etcd;
 mod floors;
@@ -98,6 +99,8 @@ pub enum Command {
     Floors(floors::Floors),
     #[command(hide = true)]
     Cells(cells::Cells),
+    #[command(hide = true)]
+    Couple(couple::Couple),
     /// Print a script that completes these commands in a shell
     #[command(after_help = "Examples:\n  source <(freewheel completions bash)")]
     Completions {
@@ -155,6 +158,7 @@ impl Command {
             Self::Doctor(command) => command.run(output).await,
             Self::Page(command) => command.run(output).await,
             Self::Cells(command) => command.run(output),
+            Self::Couple(command) => command.run().await,
             Self::Floors(command) => command.run().await,
             Self::Address(connection) => {
                 output.line_of_json(&connection.address()?);

@@ -55,6 +55,7 @@ const VARIABLES: [(Variable, &str, &str, &str); 16] = [
 ];
 
 impl Variable {
+    pub const WELL_FLOW: Self = Gain(Exchange::Wells);
     /// By axis.
     pub const FACES: [Self; 3] = [FlowY, FlowX, FlowDown];
 
