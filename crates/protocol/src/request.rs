@@ -61,6 +61,8 @@ pub enum Request {
     Make(Box<MakingRequest>),
     /// Waits for the outcome of the making with this nonce, or for a few seconds: [`Reply::Made`].
     WatchMaking(Hash),
+    /// Says that its asker is still at work on what it has made: [`Reply::Done`].
+    KeepMaking(Hash),
     /// Gives it up, with any job that it has begun and that has not been submitted: [`Reply::Done`].
     EndMaking(Hash),
     /// Waits until the job is acknowledged: [`Reply::Job`].
@@ -181,6 +183,7 @@ impl Request {
                 | Self::MayStore(_)
                 | Self::EndChore { .. }
                 | Self::WatchMaking(_)
+                | Self::KeepMaking(_)
                 | Self::EndMaking(_)
                 | Self::Reach(_)
                 | Self::Cluster

@@ -1,13 +1,16 @@
 //! Asking the coordinator to have datasets made, and gathering what their makers have found.
 
-use std::sync::{Arc, Mutex};
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use axum::{Extension, Json, extract::State};
 use freewheel_layered::{Occupation, Pulse};
 use freewheel_model::Hash;
 use freewheel_protocol::{self as protocol, AwaitingJob, JobSpec, Product, Refusal, Reply, Request};
 use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
-use tokio::{sync::oneshot, task::JoinSet};
+use tokio::{sync::oneshot, task::JoinSet, time::timeout};
 use utoipa_axum::routes;
 
 use super::{
@@ -24,6 +27,8 @@ use crate::{
 
 /// To give up costs all that has been made, so a coordinator that is silent is asked this often.
 const MOST_SILENCES: u32 = 3;
+/// The coordinator is told this often that a making is still wanted, however long its review takes.
+const REMINDER: Duration = Duration::from_secs(3);
 const FETCHES_AT_ONCE: usize = 64;
 
 pub(super) fn routes() -> Routes {
@@ -85,13 +90,15 @@ impl Asker {
             self.job.clone().filter(|_| blocks.is_none()).map(|spec| AwaitingJob { spec, work: Hash::of(&recipe) });
         let request =
             Request::Make(protocol::MakingRequest { nonce, product, recipe: recipe.into(), blocks, job }.into());
-        let ((guard, dropped), (tell, begun)) = (oneshot::channel(), oneshot::channel());
+        let ((guard, mut dropped), (tell, begun)) = (oneshot::channel(), oneshot::channel());
         self.guards.lock().expect("no holder panics").push(guard);
         let (gateway, client) = (self.gateway.clone(), self.client.clone());
         // It is a task of its own, so that the end cannot overtake the beginning.
         tokio::spawn(async move {
             tell.send(ask!(gateway for client, request, Reply::Making(datasets) => datasets)).ok();
-            dropped.await.ok();
+            while timeout(REMINDER, &mut dropped).await.is_err() {
+                gateway.request(Request::KeepMaking(nonce)).await.ok();
+            }
             gateway.request(Request::EndMaking(nonce)).await.ok();
         });
         Ok(begun.await.map_err(Error::unavailable)??.into_iter().map(|dataset| dataset.0).collect())

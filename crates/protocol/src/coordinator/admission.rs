@@ -20,6 +20,19 @@ use crate::{
 impl Coordinator {
     pub(super) fn draft_job(&mut self, now: Time, spec: &JobSpec, sites: &Sites) -> Result<JobId, Refusal> {
         let unsubmitted = self.drafts.take_unsubmitted(&spec.key);
+        let drafted = self.draft_in_place_of(now, spec, unsubmitted.as_ref().map(|draft| &draft.record), sites);
+        // Its asker may well try again, and ends the making if not.
+        self.drafts.jobs.extend(unsubmitted.filter(|_| drafted.is_err()).map(|draft| (draft.record.id, draft)));
+        drafted
+    }
+
+    fn draft_in_place_of(
+        &mut self,
+        now: Time,
+        spec: &JobSpec,
+        unsubmitted: Option<&JobRecord>,
+        sites: &Sites,
+    ) -> Result<JobId, Refusal> {
         check_key(&spec.key)?;
         let model = self.model(spec.model)?;
         check_options(spec.options)?;

@@ -23,10 +23,8 @@ use crate::{
 
 /// A watcher is told this often that the work goes on.
 const REPORT_EVERY: Duration = Duration::from_secs(2);
-/// A making that nobody asks about is kept this long, and a job runs no longer before it is submitted.
+/// A making whose asker falls silent is kept this long, and so is a job that it has begun.
 const LIFETIME: Duration = Duration::from_secs(20);
-/// The job's clock runs meanwhile, for at most this share of its time limit.
-const SHARE_OF_LIMIT: f64 = 0.1;
 
 pub(super) struct MakingDraft {
     id: MakingId,
@@ -42,7 +40,6 @@ pub(super) struct MakingDraft {
 /// Marks a job that has yet to be submitted.
 pub(super) struct Unsubmitted {
     making: Hash,
-    ends: Time,
 }
 
 impl Coordinator {
@@ -111,8 +108,7 @@ impl Coordinator {
         draft.needs.push(rhs);
         draft.record.rhs = Dataset { id: rhs, hash: Hash::default() };
         draft.record.submission = Culprit::of_submission(spec, *work);
-        let limit = spec.options.time_limit_s.and_then(|it| Duration::try_from_secs_f64(SHARE_OF_LIMIT * it).ok());
-        draft.unsubmitted = Some(Unsubmitted { making, ends: now + limit.map_or(LIFETIME, |it| it.min(LIFETIME)) });
+        draft.unsubmitted = Some(Unsubmitted { making });
         Some(())
     }
 
@@ -124,6 +120,11 @@ impl Coordinator {
         }
         making.answered_at = now;
         Ok(Some(Reply::Made(making.outcome.clone())))
+    }
+
+    pub(super) fn keep_making(&mut self, now: Time, nonce: Hash) -> Answer {
+        self.drafts.makings.entry(nonce).and_modify(|making| making.asked_at = now);
+        Ok(Some(Reply::Done))
     }
 
     /// Ends the makings that every site has finished, or that one cannot.
@@ -161,18 +162,22 @@ impl Drafts {
         self.makings.values().filter(|it| it.outcome.is_none()).map(|it| (it.id, &it.order, &it.recipe))
     }
 
-    pub fn take_unsubmitted(&mut self, key: &str) -> Option<JobRecord> {
+    pub fn take_unsubmitted(&mut self, key: &str) -> Option<JobDraft> {
         let is_it = |draft: &JobDraft| draft.unsubmitted.is_some() && draft.record.key == key;
-        self.jobs.extract_if(.., |_, draft| is_it(draft)).next().map(|(_, draft)| draft.record)
+        self.jobs.extract_if(.., |_, draft| is_it(draft)).next().map(|(_, draft)| draft)
     }
 
     /// The key's datasets stay reserved, since its review may only be slow.
     pub fn give_up_unsubmitted(&mut self, now: Time) {
-        self.jobs.retain(|_, JobDraft { record, unsubmitted, .. }| {
-            let Some(Unsubmitted { making, ends }) = unsubmitted else { return true };
+        self.jobs.retain(|_, JobDraft { record, unsubmitted, wait, .. }| {
+            let Some(Unsubmitted { making }) = unsubmitted else { return true };
             let is_reserved = self.uploads.get(&record.key).is_some_and(|uploads| uploads.rhs == record.rhs.id);
             let may_come = self.makings.get(making).is_some_and(|it| !matches!(it.outcome, Some(Err(_))));
-            now < *ends && is_reserved && may_come
+            if !(is_reserved && may_come) {
+                tracing::debug!(target: "timeline", is_reserved, "gave up a run whose job was not submitted");
+            }
+            wait.asked_at = now;
+            is_reserved && may_come
         });
     }
 }
@@ -185,6 +190,8 @@ impl JobRecord {
             tracing::debug!(target: "timeline", "submitted, and kept the run that it had begun");
             (self.id, self.submission) = (unsubmitted.id, unsubmitted.submission);
             self.owner.clone_from(&unsubmitted.owner);
+        } else {
+            tracing::debug!(target: "timeline", "submitted otherwise than it had begun");
         }
     }
 }

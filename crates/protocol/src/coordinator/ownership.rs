@@ -103,6 +103,7 @@ impl Coordinator {
             }
             Request::Reach(_)
             | Request::WatchMaking(_)
+            | Request::KeepMaking(_)
             | Request::EndMaking(_)
             | Request::Watch { .. }
             | Request::WatchSeries { .. }

@@ -97,6 +97,7 @@ impl Coordinator {
                     | Request::BeginUpload { .. }
                     | Request::Make(_)
                     | Request::WatchMaking(_)
+                    | Request::KeepMaking(_)
                     | Request::EndMaking(_)
                     | Request::Reach(_)
                     | Request::MayStore(_)
@@ -158,6 +159,7 @@ impl Coordinator {
             Request::BeginUpload { key, model } => self.begin_upload(now, key, *model, sites),
             Request::Make(making) => self.begin_making(now, making, sites),
             Request::WatchMaking(nonce) => self.watch_making(now, *nonce),
+            Request::KeepMaking(nonce) => self.keep_making(now, *nonce),
             Request::EndMaking(nonce) => {
                 self.drafts.makings.remove(nonce);
                 Ok(Some(Reply::Done))

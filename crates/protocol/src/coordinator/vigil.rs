@@ -9,8 +9,10 @@ use crate::{Term, Time, notice::Progress};
 
 /// How long a hold-up must last before the job's record tells of it.
 const WORTH_TELLING: Duration = Duration::from_secs(2);
-/// A run that makes no round for this long, with nobody missing, is set up anew. It doubles each time.
+/// A run that gets no further for this long, beyond what its own work takes and with nobody missing, is set up anew. It doubles each time.
 pub(super) const STUCK: Duration = Duration::from_secs(30);
+/// No round takes more sweeps of the slowest worker than this, though a block may sit out several.
+const SWEEPS_A_ROUND: f64 = 20.0;
 /// The coordinator looks at every beat. After a gap this long it was itself paused, and has seen nothing.
 const LAPSE: Duration = Duration::from_secs(2);
 /// A site that says the same again within this time is telling of the same event.
@@ -24,6 +26,9 @@ pub(super) struct Vigil {
     /// How often news has been seen to go there and back, and the round in which it last had.
     laps: (u64, u64),
     cadence: Cadence,
+    preparations: u64,
+    /// How long the run's own work may keep it from a round.
+    leeway: Duration,
     /// When a round was last made, and when anything last gave a reason not to expect one.
     round_at: Time,
     excused_at: Time,
@@ -43,7 +48,7 @@ struct Cadence {
 impl Cadence {
     /// A longer wait for a round is a fault.
     fn longest_wait_s(self, sweep_s: f64) -> f64 {
-        1.0 + 20.0 * sweep_s.max(self.waited_s / self.waits.max(1.0))
+        1.0 + SWEEPS_A_ROUND * sweep_s.max(self.waited_s / self.waits.max(1.0))
     }
 
     /// One long fault must not hide the next.
@@ -78,6 +83,8 @@ impl Vigil {
             rounds: 0,
             laps: (0, 0),
             cadence: Cadence::default(),
+            preparations: 0,
+            leeway: Duration::ZERO,
             round_at: now,
             excused_at: now,
             observed_at: now,
@@ -129,9 +136,12 @@ impl Vigil {
         let is_absent = is_cut_off || unreachable.is_some() || matches!(hold_up, Some(HoldUp::Missing(_)));
         let hold_up = if matches!(hold_up, Some(HoldUp::Missing(_))) { hold_up } else { unreachable.or(hold_up) };
         let has_lapsed = now > std::mem::replace(&mut self.observed_at, now) + LAPSE;
-        if hold_up.is_some() || has_lapsed || is_unsettled {
+        let has_prepared = std::mem::replace(&mut self.preparations, progress.preparations) != progress.preparations;
+        if hold_up.is_some() || has_lapsed || is_unsettled || has_prepared {
             self.excused_at = now;
         }
+        let leeway_s = SWEEPS_A_ROUND * progress.sweep_s + progress.longest_task_s;
+        self.leeway = Duration::try_from_secs_f64(leeway_s).unwrap_or_default();
         if hold_up.as_ref() != self.hold_up.as_ref().map(|(hold_up, _)| hold_up) {
             self.hold_up = hold_up.map(|hold_up| (hold_up, self.hold_up.as_ref().map_or(now, |(_, since)| *since)));
         }
@@ -170,7 +180,7 @@ impl Vigil {
 
     /// Whether it has been quiet for `patience` since a time at which something should have followed.
     pub fn has_waited(&self, now: Time, since: Time, patience: Duration) -> bool {
-        now > since.max(self.excused_at) + patience
+        now.saturating_sub(since.max(self.excused_at)) > patience.saturating_add(self.leeway)
     }
 
     pub fn is_stuck(&self, now: Time, patience: Duration) -> bool {

@@ -60,8 +60,15 @@ impl Host {
             troupe.residents.values().any(waits)
         };
         let (steps, (vitals, at), disk_lately_s) = (self.steps, self.vitals, self.disk_lately_s(now));
+        let run = |troupe: &Troupe| {
+            let mut pulse = troupe.pulse(now);
+            let tasks =
+                self.computing.iter().filter(|it| it.track == Some(troupe.work.run.track) && !self.is_orphan(it));
+            pulse.progress.longest_task_s = tasks.map(|it| (now - it.since).as_secs_f64()).fold(0.0, f64::max);
+            pulse
+        };
         Pulse {
-            runs: hosted.map(|troupe| troupe.pulse(now)).collect(),
+            runs: hosted.map(run).collect(),
             steps,
             pace: self.pace,
             at,

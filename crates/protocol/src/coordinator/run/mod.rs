@@ -40,6 +40,8 @@ pub(super) struct JobSoFar {
     pub strategy: Strategy<Dataset>,
     /// A time, and the job's elapsed seconds then.
     clock: (Time, f64),
+    /// How long it had run when it was submitted.
+    pub head_start_s: f64,
     /// They wait for the next write of the record, so that they do not stand in the last one's way.
     events: Vec<Event>,
     pub stuck_after: Duration,
@@ -171,7 +173,10 @@ impl Coordinator {
         if self.ledger.wanted.jobs.contains_key(&id) && self.runs.contains_key(&id) {
             self.tend_snapshot(now, id, sites);
             self.keep_record(now, id, sites);
-        } else if self.drafts.jobs.get(&id).is_some_and(|draft| draft.record.member.is_none()) {
+        } else if let Some(draft) = self.drafts.jobs.get(&id).filter(|draft| draft.record.member.is_none()) {
+            if let Some(run) = self.runs.get_mut(&id).filter(|_| draft.unsubmitted.is_some()) {
+                run.job.head_start_s = run.elapsed_s(now);
+            }
             // Its tally is read once the job is admitted, and so has its vectors pinned.
             self.call_snapshot(now, id, sites);
         }

@@ -10,6 +10,9 @@ use crate::{
     name_blocks,
 };
 
+/// A run that began while its right-hand side was being made is charged for that with at most this share of its time limit.
+const SHARE_OF_LIMIT: f64 = 0.1;
+
 impl Coordinator {
     pub(super) fn keep_record(&mut self, now: Time, id: JobId, sites: &Sites) {
         if let Some(why) = self.starvation(now, id, sites) {
@@ -30,7 +33,8 @@ impl Coordinator {
         // Whatever a job does takes as many times longer as there are jobs to share the workers.
         run.job.stuck_after = run.job.stuck_after.max(STUCK * sharers);
         let job = &self.ledger.wanted.jobs[&run.order.job];
-        if let Some(limit) = job.options.time_limit_s.filter(|&limit| run.elapsed_s(now) >= limit) {
+        let charged_s = |limit: f64| run.elapsed_s(now) - (run.job.head_start_s - SHARE_OF_LIMIT * limit).max(0.0);
+        if let Some(limit) = job.options.time_limit_s.filter(|&limit| charged_s(limit) >= limit) {
             return self.steer(now, id, |strategy| strategy.give_up(format!("the time limit of {limit} s ran out")));
         }
         if run.progress.mutuality.is_broken(&run.layout) {

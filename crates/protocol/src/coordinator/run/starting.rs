@@ -42,6 +42,7 @@ impl Coordinator {
         let so_far = JobSoFar {
             strategy,
             clock: (now, job.elapsed_s),
+            head_start_s: 0.0,
             events: Vec::new(),
             stuck_after: STUCK,
             sheddings: 0,

@@ -1,0 +1,41 @@
+//! No fixed time is too short for a large job, whose every step takes long.
+
+use std::{rc::Rc, time::Duration};
+
+use freewheel_protocol::{JobOptions, Reply, Request};
+
+use super::{order, play, problem, see_certified, submit, tells_of};
+use crate::{Order, Source, simulation::Limits};
+
+#[test]
+fn a_job_that_takes_a_minute_to_set_up_is_not_set_up_anew() {
+    play(0..1, &[2], async |simulation, client, _| {
+        let basin = problem(simulation, "basin:side=48,seed=1", 6);
+        client.load(&basin).await?;
+        simulation.limits.set(Limits { story: Duration::from_secs(9000), job: Duration::from_secs(9000) });
+        simulation.world().fleet.task = Duration::from_secs(3);
+        let job = see_certified(client, submit(client, &order("slow", &basin)).await?).await?;
+        assert!(!tells_of(&job, "anew"), "{:?}", job.events);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_night_keeps_its_run_and_its_time_limit_however_long_its_review_takes() {
+    play(0..1, &[2, 2], async |simulation, client, _| {
+        let basin = problem(simulation, "basin:side=24,seed=1", 4);
+        let (model, rhs) = (client.load(&basin).await?, Vec::from_iter(basin.rhs.iter().map(|b| 0.5 * b)));
+        let night = order("night", &basin);
+        let options = JobOptions { time_limit_s: Some(30.0), ..night.options };
+        let night = Rc::new(Order { rhs: Source::File(rhs.clone()), options, ..night });
+        let making = client.night(model, &night, &rhs);
+        client.make(making.clone()).await?;
+        let drafted = simulation.world().jobs_with_runs()[0].id;
+        for _ in 0..30 {
+            simulation.sleep(Duration::from_secs(3)).await;
+            assert_eq!(client.ask(Request::KeepMaking(making.nonce)).await?, Ok(Reply::Done));
+        }
+        assert_eq!(see_certified(client, client.submit(model, &night).await?).await?.id, drafted);
+        Ok(())
+    });
+}
