@@ -195,6 +195,14 @@ impl Circle {
         });
     }
 
+    /// The same, but what each last said stands until it speaks again. To the others, a unit that has yet to begin is then
+    /// only one whose right-hand side has yet to change.
+    pub fn resume(&mut self, start: &Start) {
+        let said = Vec::from_iter(self.contacts.iter_mut().map(|contact| contact.run.values.take()));
+        self.begin(start, false);
+        self.contacts.iter_mut().zip(said).for_each(|(contact, values)| contact.run.values = values);
+    }
+
     pub fn position(&self, unit: UnitId) -> Option<usize> {
         self.index.get(&unit).copied()
     }

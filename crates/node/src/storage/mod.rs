@@ -165,8 +165,10 @@ impl Shelf {
         Ok(())
     }
 
-    /// The same, and spares the worker from reading it back if it asks for the `plain` bytes at once.
+    /// The same, and hands the worker the `plain` bytes first, for a run that waits for them. Nor need it read them back if it
+    /// asks for them at once.
     pub async fn save_fresh(self: &Arc<Self>, name: BlobName, blob: Packed, plain: Bytes) -> Result<(), Refusal> {
+        self.tell(Input::Loaded(name, plain.clone()));
         self.fresh.lock().unwrap().insert(name, plain);
         let (outcome, shelf) = (self.save(name, blob).await, self.clone());
         tokio::spawn(async move {

@@ -63,7 +63,7 @@ impl Host {
         has_changed
     }
 
-    /// A block of a run's right-hand side can be used as soon as it is saved, before the rest of its commission.
+    /// A block of a run's right-hand side can be used as soon as it is made, before it is saved or the rest of its commission is made.
     pub(super) fn note_commissioned(&mut self, now: Time, name: BlobName) {
         let is_its_own =
             |it: &Commission| it.datasets == [name.dataset] && it.blocks.iter().any(|it| it.0 == name.block);

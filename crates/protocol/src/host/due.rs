@@ -6,6 +6,7 @@
 //!
 //! A block that has done its part, and whose news does not matter, *rests* far longer, and only repeats what it last said. On real
 //! ground most blocks are done in half the time of the hardest. Their sweeps would cost as much again, and keep that one from a thread.
+//! One that is frozen for a snapshot that should end the job rests too, since packing, sending and tallying need the cores.
 
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use super::{
     troupe::Troupe,
 };
 use crate::{
-    Time,
+    SnapshotNumber, Time,
     notice::{Ample, Subject},
     post::Mailbox,
 };
@@ -29,6 +30,8 @@ const ROUNDS_SAT_OUT: f64 = 5.0;
 const LONGEST_NEGLECT: Duration = Duration::from_secs(1);
 /// A block rests for this many rounds of its worker after each sweep.
 const ROUNDS_RESTED: u32 = 20;
+/// And for so many after the call of a last snapshot. One that takes longer is waiting for something else than cores.
+const ROUNDS_TO_FINISH: u32 = 15;
 
 pub(super) struct Due<'a> {
     pub resident: &'a Resident,
@@ -55,6 +58,10 @@ impl Troupe {
         let (work, called_at) = (&self.work, self.iterate_called_at());
         let (round, is_idle) = (self.sweep(), self.residents.values().all(|resident| resident.task.is_none()));
         let sitting_out = round.mul_f64(ROUNDS_SAT_OUT * self.share.stretch()).min(LONGEST_NEGLECT);
+        let is_ending = self.ahead.is_none() && called_at.is_some_and(|at| now < at + round * ROUNDS_TO_FINISH);
+        let last = work.snapshot.filter(|order| order.is_pressing && is_ending).map(|order| order.number);
+        // A worker never stands still, so with nothing else to do it sweeps one of those that rest.
+        let at_rest = move || is_idle.then(|| (self.idling.pause_ends(), Rank::Stale));
         let begun = self.at_work().filter(|resident| resident.is_free(work.run.run));
         begun.filter_map(move |resident| {
             let after = |wait: Duration| match resident.stepped_at + wait {
@@ -62,6 +69,9 @@ impl Troupe {
                 worthwhile_at => (worthwhile_at.min(self.idling.pause_ends()), Rank::Stale),
             };
             let (at, rank) = match (resident.readiness(), resident.need(work.ample)) {
+                (Readiness::Fresh | Readiness::Stale, _) if last.is_some_and(|it| resident.is_frozen_for(it)) => {
+                    at_rest()?
+                }
                 _ if called_at.is_some_and(|at| resident.owes_a_sweep(at, work.ample)) => (now, Rank::Owed),
                 // Only a block's steps earn credit, so one that waited for credit could wait for ever.
                 (Readiness::Urgent, _) if self.credit_s >= 0.0 || resident.id.block().is_some() => (now, Rank::Urgent),
@@ -69,10 +79,7 @@ impl Troupe {
                 (Readiness::Fresh, Need::Unfinished | Need::Disturbed) => (now, Rank::Fresh),
                 (Readiness::Fresh, Need::Unknown) => after(sitting_out),
                 (Readiness::Blocked, _) => return None,
-                // A worker never stands still, so with nothing else to do it sweeps one of those that rest.
-                _ if resident.is_resting(now, round, work.ample) => {
-                    is_idle.then(|| (self.idling.pause_ends(), Rank::Stale))?
-                }
+                _ if resident.is_resting(now, round, work.ample) => at_rest()?,
                 (Readiness::Fresh, Need::Calm) | (Readiness::Stale, _) => after(LONGEST_NEGLECT),
             };
             Some(Due { resident, at, rank })
@@ -100,6 +107,10 @@ impl Troupe {
 }
 
 impl Resident {
+    fn is_frozen_for(&self, snapshot: SnapshotNumber) -> bool {
+        self.cut.as_ref().is_some_and(|cut| cut.snapshot == snapshot)
+    }
+
     fn is_resting(&self, now: Time, round: Duration, ample: Ample) -> bool {
         self.need(ample) == Need::Calm && now < self.stepped_at + round * ROUNDS_RESTED
     }

@@ -203,7 +203,10 @@ impl Host {
             }
             Input::Made(id, outcome) => self.commissions.handle_made(id, outcome),
             Input::SaveFailed { reason } => self.shelf.handle_failure(now, reason),
-            Input::Loaded(name, bytes) => self.shelf.handle_loaded(name, bytes),
+            Input::Loaded(name, bytes) => {
+                self.note_commissioned(now, name);
+                self.shelf.handle_loaded(name, bytes);
+            }
             Input::Lost(name) => self.unsaved.extend(self.shelf.handle_lost(name).map(|bytes| (name, bytes, None))),
             Input::Crashed(culprit, why) => {
                 self.defects.note_death(culprit, &format!("on machine {}, {why}", self.machine));

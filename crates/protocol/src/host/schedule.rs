@@ -164,7 +164,8 @@ impl Host {
         let mut namesakes = self.troupes.values_mut().filter_map(|troupe| troupe.residents.get_mut(&id));
         let last_step = namesakes.find_map(|it| it.last_step.take_if(|step| past.is_some() && step.frozen == past));
         let resident = self.troupes.get_mut(&track)?.unit_mut(id)?;
-        resident.wake();
+        let is_guess_last_frozen = resident.has_frozen_guess_of(&run);
+        resident.wake(&run);
         let (unit, patch) = (resident.unit.take(), resident.stored.clone());
         let has_same_forcing = resident.inputs.map(|it| it.rhs) == blobs.as_ref().map(|it| it.rhs.0);
         let forced = resident.equations.take().filter(|_| has_same_forcing).map(|equations| equations.patch);
@@ -190,7 +191,7 @@ impl Host {
                 is_rhs_pinned: resident.duty.is_rhs_pinned,
                 blobs,
                 last_step,
-                is_guess_last_frozen: resident.last_frozen.is_some() && resident.last_frozen == resident.duty.guess,
+                is_guess_last_frozen,
                 late,
                 halvings,
             })),

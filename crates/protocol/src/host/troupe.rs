@@ -149,5 +149,7 @@ impl Troupe {
         [Some(run.rows), Some(run.rhs), run.past.or(run.sent_past), run.centre(), frozen, next_rhs]
             .contains(&Some(name.dataset))
             || wanted_guess
+            // The next job is likely to start from it, and would wait while its disk read every block's.
+            || resident.last_frozen == Some(*name)
     }
 }

@@ -26,6 +26,7 @@ impl World {
 
     pub(super) fn save_commission(&mut self, node: Node, commission: Commission) {
         for (name, bytes, mirror) in self.blobs_of(&commission) {
+            self.tell(node, Input::Loaded(name, bytes.clone()));
             self.save(node, name, bytes, mirror);
         }
         self.schedule(BETWEEN_LOOKS, node, self.life(node), Happening::Saving(commission));

@@ -10,6 +10,7 @@
 mod asking;
 mod choice;
 mod counting;
+mod lull;
 mod pace;
 mod shipping;
 mod yielding;
@@ -26,6 +27,7 @@ use asking::Asked;
 pub(super) use choice::{Disk, Disks};
 use counting::{Needs, Ward};
 use freewheel_model::BlockId;
+use lull::Lull;
 use shipping::Shipping;
 use yielding::Yielding;
 
@@ -81,6 +83,7 @@ pub(super) struct Spares {
     /// The filed manifests that this plan needs to read.
     recalls: BTreeSet<BlobName>,
     asked: BTreeMap<(DatasetId, BlockId), Asked>,
+    lull: Lull,
     shipping: Shipping,
     yielding: Yielding,
     told: Arc<Covers>,
@@ -316,6 +319,7 @@ impl Spares {
     fn make(&mut self, scene: &Scene, plan: &mut Plan) {
         self.close_requests(scene);
         let (now, mut needs) = (scene.now, self.count(scene));
+        let is_held_back = self.lull.holds_back(now, scene.orders);
         let due_at = |account: &Account| {
             let settles = scene.has_jobs && account.care.rank > Rank::EquationsOfNight;
             account.rest.0.max(self.resumes_at).max(if settles { account.opened_at + SETTLING } else { Time::ZERO })
@@ -340,7 +344,7 @@ impl Spares {
                 continue;
             };
             strays.into_iter().for_each(|stray| self.yielding.order_deletion(scene, stray));
-            for (name, takers) in copies.iter().filter(|_| may_copy) {
+            for (name, takers) in copies.iter().filter(|_| may_copy && !is_held_back) {
                 let mut sources = scene.lead.sources(*name);
                 // While jobs run, a worker sends one spare at a time.
                 if let Some(first) = sources.iter().position(|&source| !scene.has_jobs || busy.insert(source)) {

@@ -5,15 +5,16 @@ use std::{rc::Rc, time::Duration};
 use freewheel_protocol::{JobOptions, Reply, Request};
 
 use super::{order, play, problem, see_certified, submit, tells_of};
-use crate::{Order, Source, simulation::Limits};
+use crate::{Order, Source};
 
 #[test]
 fn a_job_that_takes_a_minute_to_set_up_is_not_set_up_anew() {
     play(0..1, &[2], async |simulation, client, _| {
         let basin = problem(simulation, "basin:side=48,seed=1", 6);
         client.load(&basin).await?;
-        simulation.limits.set(Limits { story: Duration::from_secs(9000), job: Duration::from_secs(9000) });
-        simulation.world().fleet.task = Duration::from_secs(3);
+        // The auditor's limits on time are for tasks of milliseconds.
+        simulation.world().calm_from = Duration::from_secs(3000);
+        simulation.world().fleet.task = Duration::from_secs(5);
         let job = see_certified(client, submit(client, &order("slow", &basin)).await?).await?;
         assert!(!tells_of(&job, "anew"), "{:?}", job.events);
         Ok(())

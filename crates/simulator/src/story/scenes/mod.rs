@@ -29,6 +29,7 @@ mod succession;
 mod takeovers;
 mod threads;
 mod uploads;
+mod warm_nights;
 
 use std::{ops::Range, rc::Rc, time::Duration};
 
