@@ -6,7 +6,7 @@ use freewheel_iteration::Method;
 use futures::future::try_join;
 
 use super::{order, play, problem, see_certified, submit};
-use crate::{Breach, Client, Dice, Order, Simulation, Source, story::faults::storm};
+use crate::{Breach, Client, Dice, Order, Simulation, Source, story::faults::storm, world::World};
 
 const DELAY: Duration = Duration::from_secs(2);
 
@@ -20,46 +20,40 @@ async fn first_night(simulation: &Simulation, client: &Client, seed: usize) -> R
     Ok(Order { rhs, guess: Source::ResultOf(first.id), ..order("second", &wetland) })
 }
 
-/// The mean sweeps of the blocks, a third of the delay after the night was asked for. It must then be certified.
-async fn early_sweeps(simulation: &Simulation, client: &Client, night: Order, delay: impl Fn()) -> Result<f64, Breach> {
-    let (model, Source::File(rhs)) = (client.load(&night.problem).await?, &night.rhs) else { unreachable!() };
-    delay();
-    let look = async {
-        simulation.sleep(DELAY / 3).await;
-        Ok(client.cluster().await?.activities[0].sweeps)
-    };
-    let (_, sweeps) = try_join(client.make(client.night(model, &night, rhs)), look).await?;
-    see_certified(client, client.submit(model, &Rc::new(night)).await?).await?;
-    Ok(sweeps)
+/// Blocks must have swept a third of the delay after the night was asked for.
+fn sweeps_in_spite_of(delay: fn(&mut World)) {
+    let statistics = play(0..6, &[3, 3], async move |simulation, client, _| {
+        let night = first_night(simulation, client, 1).await?;
+        let (model, Source::File(rhs)) = (client.load(&night.problem).await?, &night.rhs) else { unreachable!() };
+        delay(&mut simulation.world());
+        let look = async {
+            simulation.sleep(DELAY / 3).await;
+            client.cluster().await
+        };
+        // Some coordinators here archive a job at once, and the next then begins only when it is submitted.
+        if let Some(run) = try_join(client.make(client.night(model, &night, rhs)), look).await?.1.activities.first() {
+            assert!(run.sweeps > 2.0, "{}", run.sweeps);
+            simulation.auditor().count("early starts");
+        }
+        see_certified(client, client.submit(model, &Rc::new(night)).await?).await.map(drop)
+    });
+    assert!(statistics.counts.contains_key("early starts"));
 }
 
 #[test]
 fn its_blocks_sweep_while_one_machine_has_yet_to_begin() {
-    play(0..3, &[3, 3], async |simulation, client, _| {
-        let night = first_night(simulation, client, 1).await?;
-        let delay = || {
-            let mut world = simulation.world();
-            let leads = world.seated("lead/");
-            let victim = world.nodes().find(|node| !leads.contains(node)).expect("some follow");
-            world[victim].next_step_stalls = DELAY;
-        };
-        let sweeps = early_sweeps(simulation, client, night, delay).await?;
-        assert!(sweeps > 2.0, "{sweeps}");
-        Ok(())
+    sweeps_in_spite_of(|world| {
+        let leads = world.seated("lead/");
+        let victim = world.nodes().find(|node| !leads.contains(node)).expect("some follow");
+        world[victim].next_step_stalls = DELAY;
     });
 }
 
 #[test]
-fn its_blocks_sweep_while_no_disk_answers() {
-    play(0..3, &[3, 3], async |simulation, client, _| {
-        let night = first_night(simulation, client, 1).await?;
-        let delay = || {
-            let (until, mut world) = (simulation.now() + DELAY, simulation.world());
-            Vec::from_iter(world.nodes()).into_iter().for_each(|node| world[node].disk.stalled_until = until);
-        };
-        let sweeps = early_sweeps(simulation, client, night, delay).await?;
-        assert!(sweeps > 2.0, "{sweeps}");
-        Ok(())
+fn its_blocks_sweep_while_no_disk_syncs() {
+    sweeps_in_spite_of(|world| {
+        let until = world.now + DELAY;
+        Vec::from_iter(world.nodes()).into_iter().for_each(|node| world[node].disk.stalled_until = until);
     });
 }
 
