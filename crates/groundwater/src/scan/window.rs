@@ -1,6 +1,6 @@
 //! The part of a tile that a pass covers, and what every pass over it would otherwise work out again.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use super::{Beside, Directory};
 use crate::{
@@ -21,10 +21,12 @@ pub struct Window {
     pub directories: [Directory; 4],
     columns: Vec<Range<usize>>,
     runs: Vec<Vec<Run>>,
+    /// Those of the columns whose balances are wanted, unless all are.
+    inner: Vec<Range<usize>>,
     /// That of the cell of each of the tile's boundaries.
     pub(super) weakest_links: Packed,
     /// For each layer, the columns round its active cells.
-    pub(super) present: Vec<Pages>,
+    pub(super) present: Arc<[Pages]>,
 }
 
 /// Columns side by side in one row, each of which has its neighbour in the row before. Places count from the start of their rows.
@@ -63,7 +65,54 @@ impl Window {
         let (present, weakest_links) = ((0..tile.layers).map(pages).collect(), weakest_links(tile, beside));
         let lists = [&tile.leaks.cell, &tile.boundaries.cell, &tile.evapotranspiration.cell, &tile.supports.cell];
         let directories = lists.map(|listed| Directory::new(listed));
-        Self { rows, switching, switching_depth, directories, columns, runs, weakest_links, present }
+        Self { rows, switching, switching_depth, directories, columns, runs, inner: Vec::new(), weakest_links, present }
+    }
+
+    /// The least that gives the balances of some rows and columns, and of the places next to those.
+    pub fn part(&self, tile: &Tile, [rows, across]: &[Range<u32>; 2]) -> Self {
+        let widened = |span: &Range<u32>, by: u32| span.start.saturating_sub(by)..span.end + by;
+        let within = |row: u32, by: u32| {
+            let (all, across) = (self.columns(row), widened(across, by));
+            let first_from = |x: u32| all.start + tile.columns.x[all.clone()].partition_point(|&other| other < x);
+            first_from(across.start)..first_from(if widened(rows, by).contains(&row) {
+                across.end
+            } else {
+                across.start
+            })
+        };
+        let wider = self.rows.start.max(widened(rows, 2).start)..self.rows.end.min(widened(rows, 2).end);
+        let [inner, columns] = [1, 2].map(|by| Vec::from_iter(wider.clone().map(|row| within(row, by))));
+        let mut runs = vec![Vec::new()];
+        for (row, [before, own]) in (wider.start + 1..).zip(columns.array_windows()) {
+            let [north, south] = [row - 1, row].map(|row| self.columns(row).start);
+            let part = |run: &Run| {
+                let (start, end) = ((south + run.south).max(own.start), (south + run.south + run.length).min(own.end));
+                let north = north + run.north + (start - south - run.south);
+                (start < end).then(|| Run {
+                    north: north - before.start,
+                    south: start - own.start,
+                    length: end - start,
+                })
+            };
+            runs.push(self.runs_into(row).iter().filter_map(part).collect());
+        }
+        Self {
+            rows: wider,
+            switching: self.switching.clone(),
+            switching_depth: self.switching_depth,
+            directories: Default::default(),
+            columns,
+            runs,
+            inner,
+            weakest_links: self.weakest_links.clone(),
+            present: self.present.clone(),
+        }
+    }
+
+    /// Those of a row's columns whose balances are wanted. A [part](Self::part) has more only for their heads.
+    #[inline]
+    pub fn inner(&self, row: u32) -> Range<usize> {
+        self.inner.get(row.wrapping_sub(self.rows.start) as usize).cloned().unwrap_or_else(|| self.columns(row))
     }
 
     /// Those in one row of the whole grid.

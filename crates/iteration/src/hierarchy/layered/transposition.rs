@@ -34,13 +34,15 @@ pub(super) fn read_heads(x: &[f64], first_slots: &[u32], lines: &mut [Line], ahe
     }
 }
 
-/// The lines' losses must be net of `b`.
-pub(super) fn write_residuals(r: &mut [f32], first_slots: &[u32], lines: &[Line], ahead: &mut Ahead) {
+/// The lines' losses must be net of `b`. So many of their first columns are `skipped`.
+pub(super) fn write_residuals(r: &mut [f32], first_slots: &[u32], lines: &[Line], skipped: usize, ahead: &mut Ahead) {
     let (fours, rest) = lines.as_chunks::<SIDE>();
     for (at, lines) in fours.iter().enumerate() {
-        write(r, SIDE * at, first_slots, lines.each_ref().map(|line| &line.losses[..]), ahead);
+        write(r, SIDE * at, first_slots, lines.each_ref().map(|line| &line.losses[skipped..]), ahead);
     }
-    rest.iter().zip(SIDE * fours.len()..).for_each(|(line, layer)| write(r, layer, first_slots, [&line.losses], ahead));
+    rest.iter()
+        .zip(SIDE * fours.len()..)
+        .for_each(|(line, layer)| write(r, layer, first_slots, [&line.losses[skipped..]], ahead));
 }
 
 #[multiversion(targets("x86_64+avx2"))]

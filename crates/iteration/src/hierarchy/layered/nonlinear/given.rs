@@ -7,7 +7,8 @@ use super::{
     staleness::{Staleness, Stretch, change},
 };
 
-/// The frame keeps the slopes that are right to this part, and so most sweeps change few of them.
+/// Under a water table the frame keeps the slopes that are right to this part, and so most sweeps change few of them. Elsewhere they
+/// change only at a switch, and a drain that is slight beside its cell's storage would still limit what a sweep can gain.
 const SLACK: f32 = 1.0 / 32.0;
 
 /// Each array has a value for each column in the layer's kept pages, and stretches count by those.
@@ -73,6 +74,10 @@ impl Given {
         given
     }
 
+    fn slack(&self) -> f32 {
+        if self.east.is_empty() { 0.0 } else { SLACK }
+    }
+
     pub fn begin(&mut self) {
         self.relapses.fill(Relapses::default());
     }
@@ -91,11 +96,11 @@ impl Given {
     /// faces have been `found`, the latter only under a water table.
     pub fn mark(&self, first: usize, found: [&[f64]; 3], marks: &mut [u32]) -> bool {
         #[multiversion(targets("x86_64+avx2"))]
-        fn in_lanes(marks: &mut [u32], zones: &[Zone], given: [&[f32]; 3], found: [&[f64]; 3]) -> bool {
+        fn in_lanes(marks: &mut [u32], zones: &[Zone], given: [&[f32]; 3], found: [&[f64]; 3], slack: f32) -> bool {
             let (n, mut any) = (marks.len(), 0);
             let (zones, given, found) = (&zones[..n], cut(given, n), cut(found, n));
             for k in 0..n {
-                let slack = if zones[k] == Zone::Border { 0.0 } else { SLACK };
+                let slack = if zones[k] == Zone::Border { 0.0 } else { slack };
                 let is_out = |which: usize| differ(given[which][k], conductance(found[which][k]), slack);
                 marks[k] = u32::from((zones[k] != Zone::Absent) & (is_out(0) | is_out(1) | is_out(2))) * IS_OUT;
                 any |= marks[k];
@@ -106,7 +111,7 @@ impl Given {
             true => ([&self.ground; 3], [found[0]; 3]),
             false => ([&self.ground, &self.east, &self.south], found),
         };
-        in_lanes(marks, &self.zones[first..], given.map(|it| &it[first..]), found)
+        in_lanes(marks, &self.zones[first..], given.map(|it| &it[first..]), found, self.slack())
     }
 
     /// Takes the faces `found` in the marked cells of some stretches that follow each other. Leaves the sum of each cell's former two as its links.
@@ -151,13 +156,14 @@ impl Given {
             marks: &mut [u32],
             links: &[f32],
             found: &[f64],
+            slack: f32,
         ) -> bool {
             let (n, mut switched_on) = (marks.len(), 0);
             let (ground, relapses, links, found) = (&mut ground[..n], &mut relapses[..n], &links[..n], &found[..n]);
             for k in 0..n {
                 let (given, is_marked) = (ground[k], marks[k] != 0);
                 let new = relapses[k].hold_back(given, either(is_marked, conductance(found[k]), given), links[k]);
-                let is_new = differ(given, new, SLACK);
+                let is_new = differ(given, new, slack);
                 (ground[k], marks[k]) = (either(is_new, new, given), marks[k] | (u32::from(is_new) * HAS_NEW_GROUND));
                 switched_on |= u32::from(new > TURN * given);
             }
@@ -175,7 +181,9 @@ impl Given {
             }
         }
         let (first, Room { links, further, .. }) = (stretches[0].columns().start, room);
-        self.has_switched_on |= take(&mut self.ground[first..], &mut self.relapses[first..], marks, links, found);
+        let slack = self.slack();
+        self.has_switched_on |=
+            take(&mut self.ground[first..], &mut self.relapses[first..], marks, links, found, slack);
         hold(
             &mut self.holds[first..],
             further,
