@@ -221,6 +221,25 @@ impl Packed {
         to[done..].fill(self.filler());
     }
 
+    /// Sets `to` to the numbers at some indices. That is several times quicker than asking for each.
+    pub fn gather(&self, indices: &[u32], to: &mut Vec<f64>) {
+        fn from<T: Copy + Into<f64>>(kept: &[T], starts: &[u32], filler: f64, indices: &[u32], to: &mut Vec<f64>) {
+            let indices = indices.iter().map(|&index| index as usize);
+            if starts.is_empty() {
+                return to.extend(indices.map(|index| kept[index].into()));
+            }
+            to.extend(indices.map(|index| match starts[index / PAGE..index / PAGE + 2] {
+                [start, end] if start != end => kept[start as usize + index % PAGE].into(),
+                _ => filler,
+            }));
+        }
+        to.clear();
+        match self.narrow.is_empty() {
+            true => from(self.doubles(), &self.pages.starts, self.filler(), indices, to),
+            false => from(&self.narrow, &self.pages.starts, self.filler(), indices, to),
+        }
+    }
+
     /// The memory that holds whatever of a range is within the array.
     #[inline]
     pub fn memory_of(&self, range: &Range<usize>) -> &[u8] {
@@ -362,6 +381,9 @@ mod tests {
         for numbers in specimens() {
             let packed = Packed::take(&mut ArrayReader(stored(&numbers.clone().into()))).unwrap();
             assert_eq!(bits(&Vec::from_iter(packed.iter())), bits(&numbers));
+            let (backwards, mut gathered) = (Vec::from_iter((0..numbers.len() as u32).rev()), vec![7.0]);
+            packed.gather(&backwards, &mut gathered);
+            assert!(bits(&gathered).iter().rev().eq(bits(&numbers)));
             assert_eq!(packed.all(f64::is_finite), numbers.iter().all(|it| it.is_finite()));
             for (start, end) in (0..=numbers.len()).flat_map(|end| (0..=end).map(move |start| (start, end))) {
                 assert_eq!(bits(packed.read(start..end, &mut vec![7.0; 5])), bits(&numbers[start..end]));

@@ -1,7 +1,5 @@
 //! Finding a cell's records in a long list, with no search through memory that is not in the cache.
 
-use std::ops::Range;
-
 use freewheel_numerics::prefetch;
 
 /// About so many records lie between two entries. Their cells fill one line of the cache.
@@ -26,23 +24,20 @@ impl Directory {
         Self { shift, starts }
     }
 
-    /// Where the records of each of some rising ranges of cells come in a list. The directory is read for all before the list is, so
-    /// that no wait for memory follows from another.
-    pub fn find(
-        &self,
-        listed: &[u32],
-        cells: impl Iterator<Item = Range<usize>> + Clone,
-        found: &mut Vec<Range<usize>>,
-    ) {
-        found.clear();
-        found.extend(cells.clone().map(|cells| self.guess(listed, cells.start)).map(|guess| guess..guess));
-        found.iter().for_each(|guess| prefetch(listed.as_ptr().wrapping_add(guess.start)));
-        let mut end = 0;
-        for (found, cells) in found.iter_mut().zip(cells) {
-            let start = gallop(listed, found.start.max(end), cells.start);
-            end = gallop(listed, start, cells.end);
-            *found = start..end;
-        }
+    /// Starts to fetch what [`first`](Self::first) will read.
+    #[inline(always)]
+    pub fn prefetch(&self, listed: &[u32], cell: usize) {
+        prefetch(listed.as_ptr().wrapping_add(self.guess(listed, cell)));
+    }
+
+    /// The place of the first record that is not of an earlier cell, which is known to be the `least` or later.
+    #[inline(always)]
+    pub fn first(&self, listed: &[u32], least: usize, cell: usize) -> usize {
+        let guess = self.guess(listed, cell).max(least);
+        let is_under = |other: &&u32| (**other as usize) < cell;
+        // Counting takes no branch that could be foretold wrongly, and as a rule leaves nothing to search.
+        let near = listed[guess..].first_chunk::<RECORDS>().map_or(0, |near| near.iter().filter(is_under).count());
+        gallop(listed, guess + near, cell)
     }
 
     /// About the place of the first record that is not of an earlier cell.

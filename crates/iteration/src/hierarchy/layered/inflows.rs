@@ -46,6 +46,10 @@ impl Filling {
 }
 
 impl Inflows {
+    pub fn has_list(&self) -> bool {
+        !self.listed.is_empty()
+    }
+
     #[inline(always)]
     pub fn get(&self, column: usize) -> f64 {
         let listed = || self.listed.binary_search_by_key(&column, |it| it.0).map_or(0.0, |at| self.listed[at].1);

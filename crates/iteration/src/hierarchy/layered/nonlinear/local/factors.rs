@@ -39,19 +39,24 @@ impl Factors {
         [&mut *before, after].into_iter().for_each(|links| links.resize(end, Links::default()));
         [&mut *diagonal, grounds, holds, later, inverse_pivots].into_iter().for_each(|it| it.resize(end, 0.0));
         let (mut rounding, per_radius) = (0.0, radius.recip());
+        let [[to_east, from_east], [to_south, from_south]] =
+            flows.faces.each_ref().map(|faces| faces.pulls.each_ref().map(|it| &it[..flows.heads.len()]));
         for i in 1..end {
-            let (faces, beside) = (&flows.faces, flows.excerpt.beside[i]);
-            let [north, west, east, south] = beside.map(|it| if (it as usize) < end { it } else { 0 });
-            let of = |other: u32, pull: f64| if other == 0 { 0.0 } else { pull };
-            let [to_north, to_west] = [faces[beside[0] as usize][1].pulls, faces[beside[1] as usize][0].pulls];
-            let ([to_east, to_south], [above, below]) =
-                (faces[i].map(|it| it.pulls), [i - 1, i].map(|it| flows.below(it)));
-            before[i] = Links { pulls: [above, of(west, to_west[0]), of(north, to_north[0])], others: [west, north] };
-            after[i] = Links { pulls: [below, of(east, to_east[1]), of(south, to_south[1])], others: [east, south] };
-            later[i] = below + of(east, to_east[0]) + of(south, to_south[0]);
-            let sides = [(north, to_north[1]), (west, to_west[1]), (east, to_east[0]), (south, to_south[0])];
-            let to_rim: f64 = sides.into_iter().map(|(other, pull)| pull - of(other, pull)).sum();
-            let slope = flows.sideways_slope(i) + (above + below);
+            let beside = flows.excerpt.beside[i].map(|it| it as usize);
+            // Each is 1 if that neighbour is solved too, and 0 if it is on the rim.
+            let counts = beside.map(|it| u32::from(it < end));
+            let [north, west, east, south] = [0, 1, 2, 3].map(|side| beside[side] as u32 * counts[side]);
+            let [of_north, of_west, of_east, of_south] = counts.map(f64::from);
+            let [above, below] = [i - 1, i].map(|it| flows.below(it));
+            let pulls = [above, of_west * to_east[beside[1]], of_north * to_south[beside[0]]];
+            before[i] = Links { pulls, others: [west, north] };
+            let pulls = [below, of_east * from_east[i], of_south * from_south[i]];
+            after[i] = Links { pulls, others: [east, south] };
+            later[i] = below + of_east * to_east[i] + of_south * to_south[i];
+            let sides = [from_south[beside[0]], from_east[beside[1]], to_east[i], to_south[i]];
+            let to_rim = ((1.0 - of_north) * sides[0] + (1.0 - of_west) * sides[1])
+                + ((1.0 - of_east) * sides[2] + (1.0 - of_south) * sides[3]);
+            let slope = flows.grounds[i] + (sides[0] + sides[1]) + (sides[2] + sides[3]) + (above + below);
             rounding += slope * flows.height(i);
             holds[i] = flows.residuals[i].abs() * per_radius;
             (diagonal[i], grounds[i]) = (slope + holds[i], flows.grounds[i] + to_rim + holds[i]);
@@ -122,16 +127,20 @@ impl Factors {
         let beside = |Links { pulls, others }: &Links, z: &[f64]| {
             pulls[2] * z[others[1] as usize] + pulls[1] * z[others[0] as usize]
         };
+        // Each row waits for the last and for its neighbour along x, so those are added last.
         let mut last = 0.0;
         for i in 1..end {
-            last = (r[i] + beside(&before[i], z)) * pivots[i] + before[i].pulls[0] * pivots[i] * last;
+            let (Links { pulls, others: [west, north] }, pivot) = (before[i], pivots[i]);
+            let early = (r[i] + pulls[2] * z[north as usize]) * pivot;
+            last = (early + pulls[0] * pivot * last) + pulls[1] * pivot * z[west as usize];
             z[i] = last;
         }
         last = 0.0;
         for i in (1..end).rev() {
-            let (sideways, pull) = (beside(&after[i], z), after[i].pulls[0]);
-            image[i] = sideways + pull * last;
-            last = (z[i] + sideways * pivots[i]) + pull * pivots[i] * last;
+            let (Links { pulls, others: [east, south] }, pivot) = (after[i], pivots[i]);
+            let (early, of_east) = (pulls[2] * z[south as usize], z[east as usize]);
+            image[i] = early + pulls[0] * last + pulls[1] * of_east;
+            last = ((z[i] + early * pivot) + pulls[0] * pivot * last) + pulls[1] * pivot * of_east;
             z[i] = last;
         }
         for i in 1..end {
