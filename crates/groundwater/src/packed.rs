@@ -97,6 +97,10 @@ impl Packed {
         Self { header: [MARK, length as u64, filler.to_bits()], pages, ..Self::default() }
     }
 
+    pub fn of_narrow(numbers: Vec<f32>) -> Self {
+        Self { header: [MARK, numbers.len() as u64, 0], narrow: numbers.into(), ..Self::default() }
+    }
+
     #[inline(always)]
     pub fn len(&self) -> usize {
         self.header[1] as usize
@@ -203,7 +207,7 @@ impl Packed {
 
     /// Fills `to` with the numbers from the `first` on.
     pub fn copy_to(&self, first: usize, to: &mut [f64]) {
-        #[multiversion(targets("x86_64+avx2"))]
+        #[multiversion(targets("x86_64+avx512f+avx512vl+avx512dq+avx512bw", "x86_64+avx2"))]
         fn widen(to: &mut [f64], from: &[f32]) {
             to.iter_mut().zip(from).for_each(|(to, &from)| *to = from.into());
         }

@@ -180,13 +180,13 @@ impl Listed<'_> {
     }
 }
 
-#[multiversion(targets("x86_64+avx2"))]
+#[multiversion(targets("x86_64+avx512f+avx512vl+avx512dq+avx512bw", "x86_64+avx2"))]
 fn counts_from(first: u32, listed: &[u32]) -> bool {
     listed.iter().enumerate().fold(0, |any, (k, cell)| any | (cell ^ first.wrapping_add(k as u32))) == 0
 }
 
 /// Adds what some records take from their cells, by a `law` of each cell's numbers in the line and the record's own.
-#[multiversion(targets("x86_64+avx2"))]
+#[multiversion(targets("x86_64+avx512f+avx512vl+avx512dq+avx512bw", "x86_64+avx2"))]
 fn lose<const M: usize, const N: usize, Law: Fn([f64; M], [f64; N]) -> Loss>(
     losses: &mut [f64],
     ground: &mut [f64],

@@ -175,7 +175,7 @@ impl<'a> Singles<'a> {
     }
 }
 
-#[multiversion(targets("x86_64+avx2"))]
+#[multiversion(targets("x86_64+avx512f+avx512vl+avx512dq+avx512bw", "x86_64+avx2"))]
 fn mark_drifts(marks: &mut [u64], bit: u64, given: [&[f64]; 4], stores: bool) -> u64 {
     let ([from, to, bottom, thickness], mut any) = (cut(given, marks.len()), 0);
     if (0..marks.len()).fold(0, |any, k| {
@@ -194,7 +194,7 @@ fn mark_drifts(marks: &mut [u64], bit: u64, given: [&[f64]; 4], stores: bool) ->
 }
 
 /// Marks the listed cells that are under their switches at one head, and not at the other.
-#[multiversion(targets("x86_64+avx2"))]
+#[multiversion(targets("x86_64+avx512f+avx512vl+avx512dq+avx512bw", "x86_64+avx2"))]
 fn mark_crossings<Test: Fn(f64, f64) -> bool>(
     marks: &mut [u64],
     bit: u64,

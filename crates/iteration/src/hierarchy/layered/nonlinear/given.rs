@@ -95,7 +95,7 @@ impl Given {
     /// Marks the cells from the `first` on that have a slope which is out, and returns whether there are any. The ground and the
     /// faces have been `found`, the latter only under a water table.
     pub fn mark(&self, first: usize, found: [&[f64]; 3], marks: &mut [u32]) -> bool {
-        #[multiversion(targets("x86_64+avx2"))]
+        #[multiversion(targets("x86_64+avx512f+avx512vl+avx512dq+avx512bw", "x86_64+avx2"))]
         fn in_lanes(marks: &mut [u32], zones: &[Zone], given: [&[f32]; 3], found: [&[f64]; 3], slack: f32) -> bool {
             let (n, mut any) = (marks.len(), 0);
             let (zones, given, found) = (&zones[..n], cut(given, n), cut(found, n));
@@ -116,14 +116,14 @@ impl Given {
 
     /// Takes the faces `found` in the marked cells of some stretches that follow each other. Leaves the sum of each cell's former two as its links.
     pub fn take_faces(&mut self, stretches: &[Stretch], marks: &[u32], found: [&[f64]; 2], room: &mut Room) {
-        #[multiversion(targets("x86_64+avx2"))]
+        #[multiversion(targets("x86_64+avx512f+avx512vl+avx512dq+avx512bw", "x86_64+avx2"))]
         fn take(links: &mut [f32], given: &mut [f32], marks: &[u32], found: &[f64]) {
             links.iter_mut().zip(&*given).for_each(|(links, given)| *links += given);
             for ((given, &mark), &found) in given.iter_mut().zip(marks).zip(found) {
                 *given = either(mark != 0, conductance(found), *given);
             }
         }
-        #[multiversion(targets("x86_64+avx2"))]
+        #[multiversion(targets("x86_64+avx512f+avx512vl+avx512dq+avx512bw", "x86_64+avx2"))]
         fn compare(further: &mut [f32], growths: &mut [f32], marks: &[u32], given: [&[f32]; 4]) {
             let n = marks.len();
             let (further, growths, [followed, old, east, south]) =
@@ -149,7 +149,7 @@ impl Given {
 
     /// The same for the ground, once the room has all of each cell's links.
     pub fn take_ground(&mut self, stretches: &[Stretch], marks: &mut [u32], found: &[f64], room: &mut Room) {
-        #[multiversion(targets("x86_64+avx2"))]
+        #[multiversion(targets("x86_64+avx512f+avx512vl+avx512dq+avx512bw", "x86_64+avx2"))]
         fn take(
             ground: &mut [f32],
             relapses: &mut [Relapses],
@@ -169,7 +169,7 @@ impl Given {
             }
             switched_on != 0
         }
-        #[multiversion(targets("x86_64+avx2"))]
+        #[multiversion(targets("x86_64+avx512f+avx512vl+avx512dq+avx512bw", "x86_64+avx2"))]
         fn hold(holds: &mut [f32], further: &mut [f32], marks: &[u32], given: [&[f32]; 3]) {
             let n = marks.len();
             let (holds, further, [followed, ground, links]) = (&mut holds[..n], &mut further[..n], cut(given, n));

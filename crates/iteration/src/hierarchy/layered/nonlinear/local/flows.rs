@@ -176,7 +176,7 @@ fn flow(excerpt: &Excerpt, heads: &[f64], i: usize, axis: usize) -> Flow {
 }
 
 /// All the faces along an axis. Those that have a barrier or may be capped are then taken again, one at a time.
-#[multiversion(targets("x86_64+avx2"))]
+#[multiversion(targets("x86_64+avx512f+avx512vl+avx512dq+avx512bw", "x86_64+avx2"))]
 fn in_lanes<const IS_UPSTREAM: bool>(excerpt: &Excerpt, heads: &[f64], axis: usize, faces: &mut Faces) {
     let (count, halves) = (heads.len(), if IS_UPSTREAM { heads } else { &excerpt.halves[axis] });
     let given = [heads, &excerpt.bottoms[..count], &excerpt.thicknesses[..count], &halves[..count]];

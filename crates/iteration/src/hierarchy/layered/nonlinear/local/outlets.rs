@@ -234,7 +234,7 @@ impl Sum for OfAll<'_> {
     }
 }
 
-#[multiversion(targets("x86_64+avx2"))]
+#[multiversion(targets("x86_64+avx512f+avx512vl+avx512dq+avx512bw", "x86_64+avx2"))]
 fn in_lanes<const N: usize, Law: Fn(f64, Extent, [f64; N]) -> Loss>(
     all: &mut OfAll<'_>,
     records: &Records<N>,
