@@ -80,6 +80,8 @@ impl Given {
 
     pub fn begin(&mut self) {
         self.relapses.fill(Relapses::default());
+        // The last run has done with them as they are.
+        self.stale_links.is_outgrown = false;
     }
 
     /// The coarser levels now follow the present ground, and perhaps the links too.
