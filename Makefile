@@ -70,6 +70,7 @@ simulate: cc
 	cargo run --profile simulation --quiet -p freewheel-simulator -- --seeds 0..100000
 	cargo run --profile simulation --quiet -p freewheel-simulator -- --seeds 0..20000 --series
 	cargo run --profile simulation --quiet -p freewheel-simulator -- --seeds 0..10000 --chain
+	cargo run --profile simulation --quiet -p freewheel-simulator -- --seeds 0..2000 --march
 	cargo run --profile simulation --quiet -p freewheel-simulator -- --seeds 0..20000 --sick
 	cargo run --profile simulation --quiet -p freewheel-simulator -- --seeds 0..1000 --switches
 	cargo run --profile simulation --quiet -p freewheel-simulator -- --seeds 94000753..94000754 --chain

@@ -280,6 +280,7 @@ impl Client {
             };
             jobs.push(id);
             let job = match plan.keeps(step, steps) {
+                true if member.is_some_and(|it| it.is_deleted) => Err(Error::not_found("it has been deleted")),
                 true => self.status(id).await,
                 false => continue,
             };

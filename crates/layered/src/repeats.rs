@@ -10,6 +10,7 @@ use freewheel_model::{Grid, Hash, Layout, Result, StatedUnits, Tile};
 use crate::{
     Aquifer, Change, Intake, Reading, Seals,
     boundaries::KINDS,
+    results::Timetable,
     store::{Variable, wide},
     variables::{is_of_the_aquifer, is_stress},
 };
@@ -20,10 +21,15 @@ const MOST_COMPARED: u64 = 4 << 20;
 /// The least side of the windows in which values are compared.
 const SIDE: u64 = 64;
 
-/// For each of some steps of a model under these changes, whether it repeats the step before; and what was read to find that.
+/// For each of some steps of a model under these changes, its times if it repeats the step before; and what was read to find that.
 ///
 /// Unless the seals are `Trusted`, each file is hashed, so that one which has broken its seal is met by the step that it is for.
-pub fn repeats(layout: &Layout, changes: &[Change], steps: Range<u32>, seals: Seals) -> Result<(Vec<bool>, Reading)> {
+pub fn repeats(
+    layout: &Layout,
+    changes: &[Change],
+    steps: Range<u32>,
+    seals: Seals,
+) -> Result<(Vec<Option<Timetable>>, Reading)> {
     let units = StatedUnits { are_unrecorded: true, ..StatedUnits::default() };
     let aquifer = Aquifer::reopen(layout.origin.as_ref().ok_or_else(Intake::absent)?)?;
     let aquifer = aquifer.changed(layout, &[], changes, &units)?;
@@ -38,7 +44,9 @@ pub fn repeats(layout: &Layout, changes: &[Change], steps: Range<u32>, seals: Se
     for variable in all.into_iter().filter(|it| it.length("time").is_some()) {
         repeats.keep_those_of(variable, aquifer.grid(), seals);
     }
-    Ok((repeats.are_so, Reading::of(&aquifer.store, |_| true)?))
+    let (timetable, steps) = (aquifer.timetable(), (repeats.first..).zip(repeats.are_so));
+    let times = steps.map(|(step, is_so)| timetable.of_step(step).filter(|_| is_so));
+    Ok((times.collect(), Reading::of(&aquifer.store, |_| true)?))
 }
 
 struct Repeats {

@@ -85,6 +85,8 @@ pub enum ChoreWork {
     Make { index: u32, key: String, from_job: Option<JobId> },
     /// Make the extract of a member that has ended.
     Read { index: u32, job: JobId },
+    /// Say which of these steps of a simulation have the forcing of the step before.
+    Foresee { steps: std::ops::Range<u32> },
     /// Say how a series is to be conducted, which up to format 6 only its plan told.
     Describe,
     /// Give the model a twin at the sites that are well.
@@ -100,9 +102,17 @@ pub enum ChoreOutcome {
     /// With each model of the series that the member runs on, and the last member that needs it.
     Made(Vec<(ModelId, u32)>),
     Read(String),
+    Foreseen(Vec<Option<Repeat>>),
     Described(Conduct),
     Moved,
     Failed(ChoreFailure),
+}
+
+/// All in which a time step differs from the one before, if it has that one's forcing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Repeat {
+    /// See [`JobRecord::timetable`](crate::JobRecord::timetable).
+    pub timetable: Option<std::sync::Arc<str>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -23,8 +23,8 @@ pub use simulation::{Ending, Simulation, Statistics};
 pub use story::simulate_disaster;
 pub use story::{
     FIRST_THREADED_SEED, VARIED_EVERY, simulate, simulate_chain, simulate_crowd, simulate_failing_disks,
-    simulate_guests, simulate_hollows, simulate_lost_site, simulate_lost_store, simulate_repair, simulate_restore,
-    simulate_series, simulate_sickness, simulate_switches, simulate_unattended_site,
+    simulate_guests, simulate_hollows, simulate_lost_site, simulate_lost_store, simulate_march, simulate_repair,
+    simulate_restore, simulate_series, simulate_sickness, simulate_switches, simulate_unattended_site,
 };
 pub use trace::print_trace;
 pub use world::{Fleet, Node};

@@ -118,10 +118,21 @@ fn and_so_do_time_steps() {
 }
 
 #[test]
+fn and_so_do_simulations_whose_steps_the_workers_take_by_themselves() {
+    let having = [
+        "steps that repeat a forcing",
+        "steps certified and never stored",
+        "transient runs taken up again",
+        "chains lengthened",
+        "jobs certified by nonlinear-tiers",
+    ];
+    assert_clean(freewheel_simulator::simulate_march, (0..32).collect(), &having);
+}
+
+#[test]
 fn and_so_do_transient_runs() {
     let having = [
         "steps acknowledged ahead of their past",
-        "steps certified after their sequel was called off",
         "transient runs taken up again",
         "steps discarded",
         "commands interrupted",
@@ -325,6 +336,6 @@ fn clay_beside_gravel_is_solved_to_the_equilibrated_tolerance() {
 }
 
 #[test]
-fn a_step_does_not_wait_for_workers_that_took_an_earlier_coordinators_sequel() {
+fn a_step_does_not_wait_for_workers_that_took_an_earlier_coordinators_next_step() {
     assert_clean(simulate_chain, vec![2730038351], &[]);
 }

@@ -2,19 +2,20 @@
 //!
 //! Nothing is decided here. The coordinator says when each is wanted, and what follows from its outcome.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use freewheel_node::containment::{Suspect, contain_future};
 use freewheel_problem::Submission;
 use freewheel_protocol::{
     Chore, ChoreFailure, ChoreOutcome, ChoreWork, Difference, Gravity, JobId, Membership, ModelId, Owner, Refusal,
-    Reply, Request, SeriesId, keys,
+    Repeat, Reply, Request, SeriesId, keys,
 };
 use quick_cache::sync::Cache;
 use serde_json::json;
 use tokio::{
     sync::Semaphore,
     task::{AbortHandle, JoinSet},
+    time::timeout,
 };
 
 use super::{
@@ -26,12 +27,15 @@ use super::{
 };
 use crate::{
     Client, Error, ErrorKind, Result,
+    client::grown,
     json::{Extract, Inputs, Job, SeriesPlan},
 };
 
 /// For each model, so that those which wait for an absent site keep no others out. Every one is a request that the
 /// coordinator weighs at each step, and thousands would leave it no time for its users.
 const CHORES_AT_ONCE: usize = 64;
+/// This worker's way to the store may hang while the others' do not. Each step is then made by itself.
+const TIME_TO_FORESEE: Duration = Duration::from_secs(10);
 
 /// A series' plan, what its store held when its attempt began, and whose it is.
 type Script = (SeriesPlan, Option<Inputs>, Owner);
@@ -110,6 +114,7 @@ impl Hand {
                 submission.request.key = Some(key.clone());
                 within(rights, self.make(client, chore, plan, *index, submission)).await
             }
+            ChoreWork::Foresee { steps } => within(rights, self.foresee(client, chore, inputs, steps.clone())).await,
             ChoreWork::Read { job, .. } => within(rights, self.read(client, chore, plan, *job)).await,
             ChoreWork::Relocate | ChoreWork::Resubmit { .. } | ChoreWork::Carry { .. } => {
                 unreachable!("they need no plan")
@@ -142,6 +147,21 @@ impl Hand {
             model = derivation.parent;
         }
         Ok(ChoreOutcome::Made(needs))
+    }
+
+    async fn foresee(
+        &self,
+        client: &Client,
+        chore: &Chore,
+        inputs: &Option<Inputs>,
+        steps: Range<u32>,
+    ) -> Result<ChoreOutcome> {
+        let layout = grown(self.gateway.layout(chore.model).await?, inputs.as_ref().map(|it| &it.origin));
+        let is_surveyed = inputs.as_ref().is_some_and(|it| !it.is_partial);
+        let repeats = timeout(TIME_TO_FORESEE, client.repeats(&layout, &[], steps, is_surveyed)).await;
+        let repeats = repeats.map_err(|_| Error::unavailable("the store is slow"))??;
+        let repeat = |times| Repeat { timetable: Some(json!(times).to_string().into()) };
+        Ok(ChoreOutcome::Foreseen(repeats.into_iter().map(|times| times.map(repeat)).collect()))
     }
 
     /// The last member that can use a model which was made for this one.

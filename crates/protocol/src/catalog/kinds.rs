@@ -142,11 +142,16 @@ impl Catalog {
         among: Among,
         recalled: &BTreeMap<JobId, Arc<JobRecord>>,
     ) -> Result<Option<JobId>, JobId> {
-        let passed_over = self.members_of_series(|state| match among {
+        let mut passed_over = self.members_of_series(|state| match among {
             Among::All => false,
             Among::Lasting => state == SeriesState::Running,
             Among::Pasts => true,
         });
+        // A step may have been made, and so numbered, before the one that it follows.
+        for chain in self.series.values().filter(|series| series.spec.is_chain) {
+            let stored = chain.members.iter().flatten().filter(|step| step.is_certified() && !step.is_deleted);
+            passed_over.extend(stored.rev().skip(1).map(|step| step.job));
+        }
         let family = self.family(model);
         let mut certified = Vec::from_iter(self.job_lines().filter(|job| {
             job.state == JobState::Converged && !passed_over.contains(&job.id) && self.family(job.model) == family

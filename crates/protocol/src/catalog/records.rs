@@ -415,6 +415,36 @@ impl JobRecord {
         }
     }
 
+    /// Another job with this one's forcing and options, which has no guess and has yet to run.
+    pub(crate) fn queued_again(&self, layout: &Layout) -> Self {
+        let spec = JobSpec {
+            key: self.key.clone(),
+            model: self.model,
+            rhs: crate::Rhs::Model,
+            problem: None,
+            guess: crate::Guess::Predecessor,
+            options: self.options,
+            kind: JobKind::default(),
+            member: self.member,
+            replaces: None,
+            follows: None,
+            inactive_wells: self.inactive_wells.clone(),
+            departure: None,
+            original: None,
+            is_by_name: false,
+        };
+        let method = self.options.method.unwrap_or_else(|| Method::ladder(layout)[0]);
+        Self {
+            owner: self.owner.clone(),
+            kind: self.kind,
+            forcing: self.forcing.clone(),
+            changes: self.changes.clone(),
+            own_matrix: self.matrix().map(|mark| OwnMatrix { mark, amplification: None, witness: None }.into()),
+            submission: self.submission,
+            ..Self::queued(self.id, &spec, self.rhs, method)
+        }
+    }
+
     /// The rule under which a snapshot of it was tallied.
     pub fn face_rule(&self, snapshot: SnapshotNumber) -> FaceRule {
         if self.capped_from.is_some_and(|first| first <= snapshot) { FaceRule::Capped } else { FaceRule::Uncapped }

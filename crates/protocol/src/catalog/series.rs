@@ -304,8 +304,12 @@ impl Member {
     };
     /// A time step of a scenario whose step before it has failed.
     pub const UNREACHED: Self = Self { has_extract: false, ..Self::REFUSED };
-    /// One whose answer is [kept elsewhere](crate::SeriesRequest::spared).
+    /// One whose answer is [kept elsewhere](crate::SeriesRequest::spared), or nowhere.
     pub const SPARED: Self = Self { outcome: Some(JobState::Converged), has_extract: false, ..Self::REFUSED };
+
+    pub(crate) fn queued(job: JobId) -> Self {
+        Self { job, outcome: None, is_deleted: false, has_extract: false, is_released: false }
+    }
 
     pub fn is_certified(&self) -> bool {
         self.outcome == Some(JobState::Converged)

@@ -60,13 +60,11 @@ impl Coordinator {
             is_pressing: purpose == Purpose::Finish && run.timing.is_confident() && !run.is_linearised(),
             patience: 2 * round_trip + Duration::from_secs_f64(ACCORD_S + (2.0 * run.progress.sweep_s).min(5.0)),
             subject,
-            sequel: None,
         };
         tracing::debug!(target: "timeline", "called {} for {purpose:?}", order.number);
         let heard_everywhere = now + round_trip / 2;
         run.snapshot =
             Some(Snapshot { order, heard_everywhere, is_doubtful: false, purpose, called_at: now, tallied: None });
-        self.offer_sequel(id);
         Some(())
     }
 }
@@ -87,7 +85,7 @@ impl Run {
         purpose == Purpose::Finish && snapshot.purpose != Purpose::Finish && !has_passed
     }
 
-    fn equilibrated_limit(&self, tolerance: Tolerance) -> f64 {
+    pub(super) fn equilibrated_limit(&self, tolerance: Tolerance) -> f64 {
         let sizes = self.progress.equilibrated;
         let [flows, rhs, rounding] =
             [self.progress.scale_squared, sizes.rhs_squared, sizes.rounding_squared].map(f64::sqrt);
@@ -95,7 +93,7 @@ impl Run {
     }
 
     /// What trimming may add to each row's residual. Its effect is known only on the 2-norm of a symmetric system.
-    fn noise(&self, tolerance: Tolerance, limit: f64) -> f64 {
+    pub(super) fn noise(&self, tolerance: Tolerance, limit: f64) -> f64 {
         let is_plain = self.order.aim == Aim::Solution && tolerance.norm == Norm::Two && tolerance.max_error.is_none();
         // To round up the head of a dry cell would wet it, and still water would be uneven.
         let is_known = is_plain

@@ -214,10 +214,7 @@ impl Coordinator {
         self.drafts.uploads.remove(&record.key);
         self.ledger.wanted.tombstones.remove(&KeyDigest::of(&record.key));
         if let Some(member) = record.member {
-            self.note_member(
-                member,
-                Member { job: id, outcome: None, is_deleted: false, has_extract: false, is_released: false },
-            );
+            self.note_member(member, Member::queued(id));
         }
         self.ledger.edit().jobs.insert(id, Arc::new(record));
         Some(())

@@ -95,8 +95,9 @@ impl Coordinator {
         let step = self.job(latest.job).filter(|job| self.ledger.wanted.is_step_from_its_guess(job));
         let is_for_heads = latest.guess.is_some() && latest.aim == Aim::Solution;
         let last_resort = step.and_then(|job| job.guess).filter(|_| is_for_heads).map(|past| past.id);
-        let underway = run.is_some_and(|run| run.is_underway() || self.tracks.was_foretold(&run.order));
-        TrackOrder { work, underway, guessing, last_resort }
+        let underway = run.is_some_and(Run::is_underway);
+        let march = run.and_then(|run| run.march.as_ref()).map(|march| march.order.clone());
+        TrackOrder { work, underway, guessing, last_resort, march }
     }
 
     /// Every model that is or may come to be in the catalog, unless it is [resting](super::resting).
@@ -165,6 +166,9 @@ impl Coordinator {
         // Even one that is not being kept, since it will be if it passes, and a dead number cannot come back to life.
         for (run, snapshot) in self.runs.values().filter_map(|run| Some((run, run.snapshot.as_ref()?))) {
             need(snapshot.order.number.into(), run.order.model, snapshot.order.keep, None);
+        }
+        for (run, march) in self.runs.values().filter_map(|run| Some((run, run.march.as_ref()?))) {
+            march.order.steps.iter().for_each(|step| need(step.snapshot.into(), run.order.model, step.keep, None));
         }
         datasets
     }

@@ -216,7 +216,7 @@ impl Sites {
         let of = |site| self.state(site)?.tallied.iter().find(|tallied| tallied.snapshot == snapshot);
         let tallies: Vec<_> = layout.distinct_sites().into_iter().map(of).collect::<Option<_>>()?;
         let mut sum = Tallied::new(snapshot);
-        let merged = tallies.iter().try_for_each(|tallied| sum.merge(&tallied.tally, &tallied.islands));
+        let merged = tallies.iter().try_for_each(|tallied| sum.merge(tallied));
         Some(merged.map_or(Tallied::new(snapshot), |()| sum))
     }
 

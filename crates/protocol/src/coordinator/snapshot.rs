@@ -35,7 +35,7 @@ impl Coordinator {
         if let Some(snapshot) = run.snapshot.take_if(|snapshot| snapshot.is_doubtful || overdue(snapshot)) {
             run.timing.handle_end(now, snapshot.purpose, None, &run.progress);
         }
-        if !self.recall_from_sequel(now, id) {
+        if !self.recall_workers(now, id) {
             self.call_snapshot(now, id, sites);
         }
     }
@@ -100,8 +100,7 @@ impl Coordinator {
         }
         tracing::debug!(target: "timeline", "summed {} to {:.1e}", snapshot.order.number, residual.relative());
         let (is_of_solution, purpose) = (aim == Aim::Solution, snapshot.purpose);
-        // If a snapshot with a sequel fails, its vector is all that is left of the run.
-        let is_stored_anyway = is_of_solution && (catalog.jobs[&id].options.audit || snapshot.order.sequel.is_some());
+        let is_stored_anyway = is_of_solution && catalog.jobs[&id].options.audit;
         let sighting = Sighting { is_of_solution, purpose, residual, clearance, enclosure, is_stored_anyway };
         snapshot.tallied = Some(Tallied { at: now, sighting, frozen: tally.frozen().values().copied().collect() });
         Ok(())

@@ -20,8 +20,6 @@ pub(super) struct Track {
     pub is_proven: bool,
     /// How far off the live residual was in the latest snapshot, as it will be in the next job on the same set-up.
     learnt_bias: Option<(SetupId, f64)>,
-    /// The latest run that the workers were allowed to begin before it was ordered.
-    foretold: Option<RunOrder>,
     /// A set-up of which some unit has failed, and which no later job may take over.
     spoilt: Option<SetupId>,
 }
@@ -59,28 +57,13 @@ impl Tracks {
 
     /// Does nothing unless the run outranks the track's latest.
     pub fn order(&mut self, now: Time, run: RunOrder) {
-        let new =
-            Track { latest: run, used_at: now, is_proven: false, learnt_bias: None, foretold: None, spoilt: None };
+        let new = Track { latest: run, used_at: now, is_proven: false, learnt_bias: None, spoilt: None };
         let track = self.0.entry(run.track).or_insert(new);
         if run.rank() > track.latest.rank() {
             let last = std::mem::replace(&mut track.latest, run);
             (track.used_at, track.is_proven) =
                 (now, run.setup == last.setup && (track.is_proven || run.job != last.job));
         }
-    }
-
-    pub fn foretell(&mut self, run: RunOrder) {
-        self.0.entry(run.track).and_modify(|track| track.foretold = Some(run));
-    }
-
-    /// The run that has been foretold, if it is just like this one and can still be ordered.
-    pub fn foretold_as(&self, run: &RunOrder) -> Option<RunOrder> {
-        let track = self.0.get(&run.track)?;
-        track.foretold.filter(|it| *it == RunOrder { run: it.run, ..*run } && it.rank() > track.latest.rank())
-    }
-
-    pub fn was_foretold(&self, run: &RunOrder) -> bool {
-        self.0.get(&run.track).is_some_and(|track| track.foretold == Some(*run))
     }
 
     pub fn spoil(&mut self, run: &RunOrder) {

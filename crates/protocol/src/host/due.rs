@@ -58,7 +58,7 @@ impl Troupe {
         let (work, called_at) = (&self.work, self.iterate_called_at());
         let (round, is_idle) = (self.sweep(), self.residents.values().all(|resident| resident.task.is_none()));
         let sitting_out = round.mul_f64(ROUNDS_SAT_OUT * self.share.stretch()).min(LONGEST_NEGLECT);
-        let is_ending = self.ahead.is_none() && called_at.is_some_and(|at| now < at + round * ROUNDS_TO_FINISH);
+        let is_ending = called_at.is_some_and(|at| now < at + round * ROUNDS_TO_FINISH);
         let last = work.snapshot.filter(|order| order.is_pressing && is_ending).map(|order| order.number);
         // A worker never stands still, so with nothing else to do it sweeps one of those that rest.
         let at_rest = move || is_idle.then(|| (self.idling.pause_ends(), Rank::Stale));

@@ -14,6 +14,7 @@ mod fair_share;
 mod held;
 mod idling;
 mod inventory;
+mod march;
 mod outcome;
 mod posed;
 mod prediction;
@@ -22,7 +23,6 @@ mod resident;
 mod rounds;
 mod schedule;
 mod scrub;
-mod sequel;
 mod shedding;
 mod shelf;
 mod spares;
@@ -49,7 +49,7 @@ use troupe::Troupe;
 use crate::{
     BlobName, Config, DatasetId, Input, JobId, Lesson, Lineage, ModelId, Output, Room, Time, TrackId, Vitals, WorkerId,
     defect::Defects,
-    notice::{Briefing, Holdings, Pace},
+    notice::{Briefing, Holdings, Pace, RunsByTrack},
     post::{Mailboxes, Post},
     worker::{Holder, Outputs},
 };
@@ -100,6 +100,8 @@ pub(crate) struct Host {
     /// The lead that it last reported to, and whether there is more to report.
     reported_to: Option<Holder>,
     changed: bool,
+    /// The time steps in which it last said that it was ready.
+    ready: RunsByTrack,
     wake: Option<Time>,
 }
 
@@ -147,6 +149,7 @@ impl Host {
             pace: Pace::default(),
             reported_to: None,
             changed: true,
+            ready: RunsByTrack::new(),
             wake: None,
         }
     }
@@ -287,12 +290,13 @@ impl Host {
             lead.into_iter().for_each(|lead| self.report(now, beat, lead, post));
         }
         self.hand_out(now, &post.library, mailboxes, out);
+        lead.into_iter().for_each(|lead| self.report_readiness(now, lead, post));
     }
 
     /// The part of a poll that cannot wait when a task has ended. It asks for the rest at once, if there is any.
     pub fn poll_tasks(&mut self, now: Time, post: &Post, mailboxes: &mut Mailboxes, out: &mut Outputs) {
         self.hand_out(now, &post.library, mailboxes, out);
-        self.wake = self.changed.then_some(now).or(self.wake);
+        self.wake = (self.changed || self.ready != self.ready_runs()).then_some(now).or(self.wake);
     }
 
     fn tend_storage(&mut self, now: Time, out: &mut Outputs) {

@@ -4,8 +4,8 @@ use std::{num::NonZero, sync::Arc, time::Duration};
 
 use super::{Drain, Host, resident::Resident, troupe::Troupe};
 use crate::{
-    Time, Vitals,
-    notice::{Holdings, Hosting, Notice, Profile, Pulse, RunPulse, Tallied},
+    SnapshotNumber, Time, Vitals,
+    notice::{Holdings, Hosting, Notice, Profile, Progress, Pulse, RunPulse, Tallied},
     post::Post,
     worker::Holder,
 };
@@ -17,7 +17,7 @@ impl Host {
         post.tell(lead.worker, Notice::Holdings(Holdings { term: lead.term, ..self.holdings.clone() }));
         let introduce = if self.is_guest { Notice::Guest } else { Notice::Profile };
         post.tell(lead.worker, introduce(Arc::new(self.profile(now, lead, post))));
-        post.tell(lead.worker, Notice::Tallied(self.troupes.values().filter_map(Troupe::tallied).collect()));
+        post.tell(lead.worker, Notice::Tallied(self.troupes.values().flat_map(Troupe::tallies).collect()));
         post.tell(lead.worker, Notice::Witnessed(self.shelf.witness()));
         post.tell(lead.worker, Notice::Recalled(self.dock.recalled.clone()));
         if !self.commissions.states.is_empty() {
@@ -25,6 +25,20 @@ impl Host {
         }
         if beat {
             post.tell(lead.worker, Notice::Pulse(self.pulse(now)));
+        }
+    }
+
+    /// A time step may take less than a heartbeat, so this is told at once.
+    pub(super) fn report_readiness(&mut self, now: Time, lead: Holder, post: &mut Post) {
+        let before = std::mem::take(&mut self.ready);
+        self.ready = self.ready_runs();
+        let awaits_the_coordinator =
+            |(track, run)| before.get(track) != Some(run) && self.troupes[track].march.is_none();
+        if self.ready.iter().any(awaits_the_coordinator) {
+            post.tell(lead.worker, Notice::Pulse(self.pulse(now)));
+        }
+        if !(before.is_empty() && self.ready.is_empty()) {
+            post.tell(lead.worker, Notice::Ready(self.ready.clone()));
         }
     }
 
@@ -99,9 +113,6 @@ impl Troupe {
     }
 
     pub(super) fn pulse(&self, now: Time) -> RunPulse {
-        if let Some(ahead) = &self.ahead {
-            return ahead.pulse.clone();
-        }
         let (mut progress, residents) = (self.effort, self.residents.values());
         residents.clone().for_each(|resident| progress.include(&resident.progress));
         progress.sweep_s = self.sweep().as_secs_f64() * self.share.stretch();
@@ -113,18 +124,23 @@ impl Troupe {
             false => (it.id, it.progress.residual_squared.sqrt() as f32),
         };
         let settled = self.standbys.values().filter(|it| it.is_under_way(progress.run)).map(residual).collect();
-        RunPulse { progress, upper_units: upper_units.map(|it| it.id).collect(), unready, settled, blocks }
+        let upper_units = upper_units.map(|it| it.id).collect();
+        progress.is_abandoned |= self.ahead_of.is_some();
+        RunPulse { progress: Progress { run: self.ordered().run, ..progress }, upper_units, unready, settled, blocks }
+    }
+
+    fn tallies(&self) -> impl Iterator<Item = Tallied> {
+        let first = self.residents.values().find(|resident| resident.id.block().is_some());
+        first.into_iter().flat_map(Resident::cuts).filter_map(|cut| self.tallied(cut.snapshot))
     }
 
     /// The first level of the reduction: the sum over this worker's blocks, once it has them all.
-    fn tallied(&self) -> Option<Tallied> {
-        let snapshot = self.work.snapshot?.number;
-        let mut sum = Tallied::new(snapshot);
+    fn tallied(&self, snapshot: SnapshotNumber) -> Option<Tallied> {
+        let mut sum = self.keeps(snapshot).map(|_| Tallied::new(snapshot))?;
         for resident in self.residents.values().filter(|resident| resident.id.block().is_some()) {
-            let cut = resident.cut.as_ref().filter(|cut| cut.snapshot == snapshot)?;
-            let (tally, islands) = cut.tally.as_ref()?;
-            sum.merge(tally, islands).expect("a worker hosts each block once");
+            let cut = resident.cuts().find(|cut| cut.snapshot == snapshot)?;
+            sum.merge(cut.tally.as_ref()?).expect("a worker hosts each block once");
         }
-        (!sum.tally.frozen().is_empty()).then_some(sum)
+        Some(sum)
     }
 }

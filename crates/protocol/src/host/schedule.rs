@@ -101,9 +101,9 @@ impl Host {
         out: &mut Outputs,
     ) -> Option<Choice> {
         let troupe = self.troupes.get_mut(&track)?;
-        troupe.go_ahead(now, mailboxes.of(track));
+        troupe.go_ahead(now, mailboxes.of(track), &mut self.shelf);
         // Nothing waits for the tally of a worker that is ahead, so that can fill the waits at the start of the new run.
-        if troupe.ahead.is_some() {
+        if troupe.march.is_some() && troupe.work.snapshot.is_none() {
             let begin = self.begin(track, library, out).map(|(unit, work)| (Some((track, unit)), work));
             if let Some(choice) = begin.or_else(|| self.step(track, Rank::Urgent, now, mailboxes)) {
                 return Some(choice);
@@ -112,6 +112,7 @@ impl Host {
         let (troupe, mailbox) = (self.troupes.get_mut(&track)?, mailboxes.of(track));
         let snapshot =
             troupe.pass_accord_on(now, mailbox).or_else(|| troupe.snapshot(now, mailbox, &mut self.shelf, out));
+        let snapshot = snapshot.or_else(|| troupe.tally(now, mailbox));
         snapshot.or_else(|| self.begin(track, library, out)).map(|(unit, work)| (Some((track, unit)), work))
     }
 
@@ -232,10 +233,11 @@ impl Troupe {
         let heard_at = self.snapshot_heard.get_or_insert((number, now)).1;
         let (is_overdue, ample) = (now >= heard_at + order.patience, self.work.ample);
         let mut unfrozen = None;
-        for resident in self.residents.values_mut().filter(|it| self.ahead.is_none() && it.is_free(run.run)) {
+        for resident in self.residents.values_mut().filter(|it| it.is_free(run.run)) {
             if resident.cut.as_ref().is_none_or(|cut| cut.snapshot < number) {
                 resident.read_letters(mailbox, ample);
                 let is_ready = subject != Subject::Iterate
+                    || order.patience.is_zero()
                     || resident.seek_accord(number) && !resident.owes_a_sweep(heard_at, ample)
                     || is_overdue;
                 unfrozen = unfrozen.or((is_ready && resident.equations.is_some()).then_some(resident));
@@ -260,12 +262,7 @@ impl Troupe {
             };
             return Some((resident.id, work));
         }
-        self.residents.values_mut().filter(|resident| resident.task.is_none()).find_map(|resident| {
-            let cut = resident.cut.as_mut().filter(|cut| cut.snapshot == number && !cut.attempted)?;
-            let borders = cut.borders(resident.id, mailbox)?;
-            cut.attempted = true;
-            Some((resident.id, Work::Tally(cut.frozen.clone(), borders, number)))
-        })
+        None
     }
 
     /// Of the units that are due, those of the first rank take turns, unless that is below the `lowest`.
@@ -288,7 +285,7 @@ impl Troupe {
 
     /// Of the upper units that others wait for, the one that has waited longest.
     fn step_express(&mut self, now: Time, mailbox: &mut Mailbox) -> Option<(UnitId, Work)> {
-        let called = self.work.snapshot.filter(|order| order.subject == Subject::Iterate && self.ahead.is_none());
+        let called = self.work.snapshot.filter(|order| order.subject == Subject::Iterate && !order.patience.is_zero());
         let upper = self.residents.values_mut().rev().take_while(|resident| resident.id.block().is_none());
         let urgent = upper.filter(|it| self.credit_s >= 0.0 && it.is_free(self.work.run.run)).filter_map(|resident| {
             resident.read_letters(mailbox, self.work.ample);

@@ -4,21 +4,23 @@ use std::{collections::BTreeMap, time::Duration};
 
 use freewheel_iteration::UnitId;
 
-use super::{fair_share::Share, idling::Idling, resident::Resident, sequel::Ahead, shelf::Shelf};
+use super::{fair_share::Share, idling::Idling, march::Marching, resident::Resident};
 use crate::{
-    BlobName, ModelId, SetupId, SnapshotNumber, Time,
-    notice::{Assignment, Duty, Progress, Standby, Subject, Work},
+    BlobName, ModelId, RunId, SetupId, SnapshotNumber, Time,
+    notice::{Assignment, Duty, Progress, RunOrder, Standby, Subject, Work},
     post::Mailbox,
-    worker::Outputs,
 };
 
 /// A snapshot that takes longer than this is held up, and its job should not stand still for it.
 const LONGEST_FINISH: Duration = Duration::from_secs(2);
 
 pub(super) struct Troupe {
-    /// Its run is the sequel of the one that was ordered, while it is `ahead`.
     pub work: Work,
-    pub ahead: Option<Ahead>,
+    pub march: Option<Marching>,
+    /// The run that was ordered, while its work is a later step of a march.
+    pub ahead_of: Option<RunOrder>,
+    /// The run of the latest step that its lead has called.
+    pub called: RunId,
     pub residents: BTreeMap<UnitId, Resident>,
     pub standbys: BTreeMap<UnitId, Resident>,
     pub too_large_for_standbys: Option<ModelId>,
@@ -48,7 +50,9 @@ impl Troupe {
     pub fn new(work: Work, threads: usize) -> Self {
         Self {
             work,
-            ahead: None,
+            march: None,
+            ahead_of: None,
+            called: RunId::default(),
             residents: BTreeMap::new(),
             standbys: BTreeMap::new(),
             too_large_for_standbys: None,
@@ -67,18 +71,21 @@ impl Troupe {
     }
 
     pub fn follow(&mut self, assignment @ Assignment { work, duties, .. }: &Assignment, mailbox: &mut Mailbox) {
-        self.ahead.take_if(|ahead| ahead.ordered != work.run);
-        let run = if self.ahead.is_some() { self.work.run } else { work.run };
+        self.ahead_of = self.has_left(work.run).then_some(work.run);
+        let run = if self.ahead_of.is_some() { self.work.run } else { work.run };
+        self.march = assignment.march.clone().map(|order| Marching { order, forcings: assignment.forcings.clone() });
         self.follow_standbys(assignment, run, mailbox);
         let former = std::mem::replace(&mut self.work, Work { run, ..*work });
+        self.heed_call();
         self.residents.retain(|id, _| run.setup == former.run.setup && duties.contains_key(id));
         mailbox.advance_to(run.setup);
         for (&id, &duty) in duties {
-            // The vectors of these duties are not the sequel's. A block that comes now has none, and waits for its orders.
+            // The vectors of these duties are not a later step's. A block that comes now has none, and waits for its orders.
             let unready = Duty { rhs: None, past: None, guess: None, ..duty };
             let resident = self.residents.entry(id).or_insert_with(|| Resident::new(id, unready, run));
             let (tenure, mirror) = (duty.tenure, duty.mirror);
-            resident.renew(if self.ahead.is_some() { Duty { tenure, mirror, ..resident.duty } } else { duty }, mailbox);
+            resident
+                .renew(if self.ahead_of.is_some() { Duty { tenure, mirror, ..resident.duty } } else { duty }, mailbox);
         }
         if run.job != former.run.job {
             (self.longest_task, self.share) = (Duration::ZERO, Share::default());
@@ -113,25 +120,6 @@ impl Troupe {
         self.effort.age_s += since.map_or(0.0, |since| (now - since).as_secs_f64());
     }
 
-    /// Drops the frozen values of snapshots that are over, and stores those of one that is to be kept.
-    pub fn tend_cuts(&mut self, now: Time, shelf: &mut Shelf, out: &mut Outputs) {
-        let snapshot = self.work.snapshot;
-        for resident in self.residents.values_mut() {
-            resident.cut.take_if(|cut| snapshot.is_none_or(|order| order.number > cut.snapshot));
-            if let (Some(cut), Some(block), Some(order)) = (&mut resident.cut, resident.id.block(), snapshot)
-                && order.keep
-                && order.number == cut.snapshot
-            {
-                cut.keep(now, block, resident.duty.mirror, shelf, out);
-            }
-            // It is read ahead, to be at hand once the block is frozen.
-            let sequel = snapshot.and_then(|order| order.sequel).zip(resident.id.block()).zip(resident.duty.next_rhs);
-            sequel
-                .into_iter()
-                .for_each(|((it, block), hash)| _ = shelf.fetch(BlobName { dataset: it.rhs, block, hash }, out));
-        }
-    }
-
     /// Whether this blob should stay in memory for its sake.
     pub fn uses(&self, name: &BlobName) -> bool {
         let resident = self.unit(name.block.into()).filter(|_| !self.is_shed());
@@ -144,8 +132,8 @@ impl Troupe {
         let is_measured = snapshot.is_some_and(|order| order.subject == Subject::Guess);
         let is_a_guess = [resident.duty.guess, resident.duty.centre].contains(&Some(*name));
         let wanted_guess = is_a_guess && (is_measured || !resident.has_begun(run.run));
-        let frozen = snapshot.map(|order| order.number.into());
-        let next_rhs = snapshot.and_then(|order| Some(order.sequel?.rhs));
+        let frozen = resident.cut.as_ref().map(|cut| cut.snapshot).or(snapshot.map(|it| it.number)).map(Into::into);
+        let next_rhs = self.next_forcing(name.block).map(|name| name.dataset);
         [Some(run.rows), Some(run.rhs), run.past.or(run.sent_past), run.centre(), frozen, next_rhs]
             .contains(&Some(name.dataset))
             || wanted_guess

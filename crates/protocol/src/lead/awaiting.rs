@@ -47,7 +47,7 @@ impl Lead {
             Some(format!("{} to store a copy of block {}", name(takers[0]), blob.block))
         };
         let tally = || {
-            let snapshot = cast.work.snapshot.filter(|_| cast.tallied.is_none())?.number;
+            let snapshot = cast.work.snapshot.filter(|_| cast.tallied.is_empty())?.number;
             let has_tallied =
                 |heard: &Heard, _| heard.tallied.iter().flat_map(|all| all.iter()).any(|it| it.snapshot == snapshot);
             Some(format!("{} to do its part of snapshot {snapshot}", behind(&has_tallied)?))

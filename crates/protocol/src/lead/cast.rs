@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use freewheel_iteration::UnitId;
 use freewheel_model::Layout;
 
-use super::{Lead, members::Members, placement::Placement};
+use super::{Lead, march::Calling, members::Members, placement::Placement};
 use crate::{
     RunId, Term, Time, WorkerId,
     notice::{Routes, Tallied, Tenure, Work},
@@ -28,8 +28,9 @@ pub(super) struct Cast {
     pub parts: BTreeMap<UnitId, Part>,
     /// The units that have a [hot standby](super::standbys) at their home, as of the latest plan.
     pub hot: BTreeMap<UnitId, WorkerId>,
-    /// The sum over the site's blocks, once the snapshot under way has one.
-    pub tallied: Option<Tallied>,
+    /// The sum over the site's blocks, for each snapshot under way that has one.
+    pub tallied: Vec<Tallied>,
+    pub calling: Calling,
     /// What the job is waiting for, and since when.
     pub awaited: Option<(String, Time)>,
     term: Term,
@@ -57,7 +58,8 @@ impl Cast {
             is_in_upheaval: false,
             parts,
             hot: BTreeMap::new(),
-            tallied: None,
+            tallied: Vec::new(),
+            calling: Calling::default(),
             awaited: None,
             term,
             tenures: 0,

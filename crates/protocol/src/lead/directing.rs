@@ -21,6 +21,7 @@ impl Lead {
         let (mut casts, mut moves) = (std::mem::take(&mut self.casts), Moves::default());
         for (track, cast) in &mut casts {
             self.direct_cast(cast, &orders.tracks[track], orders, post, plan, &mut moves);
+            cast.plan_calls(orders.tracks[track].march.clone(), &self.site);
         }
         self.casts = casts;
         self.relief.givers.clear();
@@ -73,6 +74,8 @@ impl Lead {
         let is_in_upheaval =
             cast.is_in_upheaval && self.members.has_guests() && snapshot.is_none_or(|it| !it.is_pressing);
         let places: Vec<(UnitId, _)> = cast.placement.units.iter().map(|(&unit, &place)| (unit, place)).collect();
+        let mut forcings = Vec::from_iter(order.march.iter().flat_map(|it| &it.steps).map(|step| step.rhs));
+        forcings.dedup();
         let were_hot = std::mem::take(&mut cast.hot);
         for (unit, place) in places {
             // A set-up that is only kept for the next job must not hold up a drain, if there is no room for it elsewhere.
@@ -119,7 +122,15 @@ impl Lead {
             };
             [home, host].into_iter().for_each(|worker| provide_rows(worker, plan));
             let duty = Duty { tenure, mirror, ..self.equip(host, unit, late, order, blob, plan) };
-            plan.assignment(host, order.work).duties.insert(unit, duty);
+            let own_forcings = forcings.iter().copied().filter_map(blob);
+            own_forcings
+                .clone()
+                .filter(|name| lacks(host, name))
+                .for_each(|name| self.provide(host, name, false, plan));
+            let assignment = plan.assignment(host, order.work);
+            assignment.duties.insert(unit, duty);
+            assignment.march.clone_from(&order.march);
+            assignment.forcings.extend(own_forcings);
             maker.into_iter().for_each(|maker| provide_rows(maker, plan));
 
             let is_on_its_way = host != home && rows.is_some() && home_is_ready;
@@ -141,7 +152,7 @@ impl Lead {
         blob: impl Fn(DatasetId) -> Option<BlobName> + Copy,
         plan: &mut Plan,
     ) -> Duty {
-        let Work { run, running, snapshot, .. } = order.work;
+        let Work { run, running, .. } = order.work;
         let is_held = |&name: &_| self.census.holders(name).next().is_some();
         let guess = match &order.guessing {
             Guessing::Loose { checkpoint } => {
@@ -155,13 +166,12 @@ impl Lead {
         let (is_rhs_pinned, rhs) = (blob(run.rhs).is_some(), blob(run.rhs).or_else(|| made(unit.block()?)));
         let levels = run.guess.and_then(blob).filter(|&name| late && Some(name) != guess).filter(is_held);
         let (centre, past) = (run.centre().map_or(levels, blob), run.past.or(run.sent_past).and_then(blob));
-        let next_rhs = snapshot.and_then(|snapshot| blob(snapshot.sequel?.rhs));
-        let vectors = [past, guess, centre, next_rhs].into_iter().flatten().filter(|_| running);
+        let vectors = [past, guess, centre].into_iter().flatten().filter(|_| running);
         for name in rhs.into_iter().chain(vectors).filter(|&name| !self.has(worker, name)) {
             self.provide(worker, name, false, plan);
         }
-        let [rows, rhs, next_rhs] = [blob(run.rows), rhs, next_rhs].map(|name| name.map(|name| name.hash));
-        Duty { late, rows, rhs, is_rhs_pinned, next_rhs, past, guess, centre, ..Duty::default() }
+        let [rows, rhs] = [blob(run.rows), rhs].map(|name| name.map(|name| name.hash));
+        Duty { late, rows, rhs, is_rhs_pinned, past, guess, centre, ..Duty::default() }
     }
 }
 

@@ -22,6 +22,7 @@ mod lateness;
 mod lending;
 mod losses;
 mod makings;
+mod march;
 mod members;
 mod placement;
 mod placing;
@@ -75,7 +76,7 @@ use way_out::WayOut;
 
 use crate::{
     BlobName, Config, DatasetId, MakingId, MakingOutcome, ModelId, RunId, Term, Time, TrackId, WorkerId,
-    notice::{Bulletin, Orders, RunOrder, SiteRoutes, Storage, Work},
+    notice::{Bulletin, Orders, RunOrder, RunsByTrack, SiteRoutes, Storage, Work},
     post::Post,
     room::SiteRoom,
     worker::Directory,
@@ -116,6 +117,9 @@ pub(crate) struct Lead {
     planned: Option<Arc<Orders>>,
     plan_is_stale: bool,
     next_plan: Time,
+    /// The time steps in which the site is ready, and when one may next be due to be called.
+    ready: RunsByTrack,
+    next_call: Option<Time>,
     lateness: Lateness,
     relief: Relief,
     quarantine: Quarantine,
@@ -178,6 +182,8 @@ impl Lead {
             planned: None,
             plan_is_stale: true,
             next_plan: now,
+            ready: RunsByTrack::new(),
+            next_call: None,
             lateness: Lateness::default(),
             relief: Relief::default(),
             quarantine,
@@ -221,7 +227,7 @@ impl Lead {
     }
 
     pub fn next_wake(&self) -> Option<Time> {
-        self.plan_is_stale.then_some(self.next_plan)
+        self.plan_is_stale.then_some(self.next_plan).into_iter().chain(self.next_call).min()
     }
 
     /// Rises whenever it may have found a way for letters that had none.
@@ -266,7 +272,8 @@ impl Lead {
             }
             self.report_witnesses(coordinator.worker, post);
         }
-        if self.reduce(post) {
+        let has_summed = self.reduce(post);
+        if has_summed && self.casts.values().any(|cast| cast.work.snapshot.is_some()) {
             (self.plan_is_stale, self.next_plan) = (true, now);
         }
         let plans_now = self.plan_is_stale && now >= self.next_plan;
@@ -277,17 +284,20 @@ impl Lead {
             let haste = if self.is_pressed() { HASTE } else { 1 };
             self.next_plan = now + PAUSE_PER_COPY * (self.census.len() + self.caches.len() + 2 * units) as u32 / haste;
         }
+        let has_become_ready = self.call_steps(now, directory, post);
         let Some(coordinator) = directory.coordinator.filter(|_| self.mustering.is_empty()) else { return };
         self.report_makings(coordinator.worker, post);
-        if plans_now || beat.is_some() {
+        if plans_now || beat.is_some() || has_summed {
             self.report_state(now, coordinator.worker, post);
+        }
+        if plans_now || beat.is_some() || has_become_ready {
             self.report_progress(coordinator.worker, post);
         }
     }
 
     /// Whether a job's end may be waiting for nothing but this site's receipts.
     fn is_pressed(&self) -> bool {
-        self.casts.values().any(|cast| cast.tallied.is_some() && cast.work.snapshot.is_some_and(|it| it.is_pressing))
+        self.casts.values().any(|cast| !cast.tallied.is_empty() && cast.work.snapshot.is_some_and(|it| it.is_pressing))
     }
 
     /// The cast that matters most here: of the running jobs, the largest of the highest priority, or else the last to run.

@@ -57,8 +57,8 @@ impl Plan {
     }
 
     pub fn assignment(&mut self, worker: WorkerId, work: Work) -> &mut Assignment {
-        let (duties, standbys, standby_rhs, standbys_elsewhere) = Default::default();
-        let empty = Assignment { work, duties, standbys, standby_rhs, standbys_elsewhere };
+        let (duties, march, forcings, standbys, standby_rhs, standbys_elsewhere) = Default::default();
+        let empty = Assignment { work, duties, march, forcings, standbys, standby_rhs, standbys_elsewhere };
         self.of(worker).tracks.entry(work.run.track).or_insert(empty)
     }
 

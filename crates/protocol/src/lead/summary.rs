@@ -6,19 +6,27 @@ use freewheel_model::{BlockId, Hash};
 
 use super::{Lead, cast::Cast, members::Members};
 use crate::{
-    DatasetId, Time, WorkerId,
+    DatasetId, SnapshotNumber, Time, WorkerId,
     defect::Defects,
     notice::{Notice, Profile, Progress, SiteState, Storage, Tallied},
     post::Post,
 };
 
 impl Cast {
-    /// Sums the tallies once the present host of every block has sent one. Returns whether that has just happened.
+    /// Returns whether some snapshot has just been summed.
     fn reduce(&mut self, members: &Members, post: &Post) -> bool {
-        let snapshot = self.work.snapshot.map(|order| order.number);
-        self.tallied.take_if(|tallied| Some(tallied.snapshot) != snapshot);
-        let Some(snapshot) = snapshot.filter(|_| self.tallied.is_none()) else { return false };
+        let steps = self.calling.march.iter().flat_map(|it| &it.steps).filter(|step| step.run <= self.calling.called);
+        let mut snapshots = Vec::from_iter(steps.map(|it| it.snapshot).chain(self.work.snapshot.map(|it| it.number)));
+        self.tallied.retain(|tallied| snapshots.contains(&tallied.snapshot));
+        snapshots.retain(|&snapshot| self.tallied.iter().all(|tallied| tallied.snapshot != snapshot));
+        let sums = Vec::from_iter(snapshots.into_iter().filter_map(|snapshot| self.sum(snapshot, members, post)));
+        let has_new = !sums.is_empty();
+        self.tallied.extend(sums);
+        has_new
+    }
 
+    /// `None` until the present host of every block has sent a tally.
+    fn sum(&self, snapshot: SnapshotNumber, members: &Members, post: &Post) -> Option<Tallied> {
         let tally_of = |&worker: &WorkerId| {
             let tallied = post.heard(worker)?.tallied.as_ref()?.iter().find(|tallied| tallied.snapshot == snapshot)?;
             Some((worker, tallied))
@@ -26,18 +34,16 @@ impl Cast {
         let tallies: Vec<_> = members.hosts().map(|(id, _)| id).filter_map(tally_of).collect();
         let blocks = self.parts.keys().filter(|unit| unit.block().is_some()).count();
         if tallies.iter().map(|(_, tallied)| tallied.tally.frozen().len()).sum::<usize>() < blocks.max(1) {
-            return false;
+            return None;
         }
         let mut sum = Tallied::new(snapshot);
         for (worker, tallied) in tallies {
-            let Tallied { tally, islands, .. } = tallied;
             let hosts = |&block: &BlockId| self.host_of(block.into()) == Some(worker);
-            if tally.frozen().keys().all(hosts) {
-                sum.merge(tally, islands).expect("a block has one host");
+            if tallied.tally.frozen().keys().all(hosts) {
+                sum.merge(tallied).expect("a block has one host");
             }
         }
-        self.tallied = (sum.tally.frozen().len() == blocks).then_some(sum);
-        self.tallied.is_some()
+        (sum.tally.frozen().len() == blocks).then_some(sum)
     }
 }
 
@@ -48,7 +54,7 @@ impl Lead {
     }
 
     fn tallies(&self) -> impl Iterator<Item = &Tallied> {
-        self.casts.values().filter_map(|cast| cast.tallied.as_ref())
+        self.casts.values().flat_map(|cast| &cast.tallied)
     }
 
     /// Which values count as this block's, if the dataset is a snapshot that has been tallied.

@@ -11,7 +11,7 @@ use freewheel_model::{BlockId, Gallery, Hash};
 pub(crate) use freewheel_strategy::Subject;
 use serde::{Deserialize, Serialize};
 
-use super::{Care, Review};
+use super::{Care, MarchOrder, Review};
 use crate::{
     BlobName, Culprit, Dataset, DatasetId, Incarnation, JobId, Lineage, MakingId, Manifest, ModelId, Priority, RunId,
     SetupId, Shipment, SnapshotNumber, Term, Time, TrackId, WorkerId, lead::Ailment,
@@ -60,6 +60,7 @@ pub(crate) struct TrackOrder {
     pub guessing: Guessing,
     /// A time step's past. A block that has no other guess waits for this one, or it would start from time 0.
     pub last_resort: Option<DatasetId>,
+    pub march: Option<Arc<MarchOrder>>,
 }
 
 /// How strictly a block is held to the run's guess.
@@ -92,6 +93,11 @@ pub(crate) struct Ample {
     pub equilibrated_squared: f64,
     /// ...and news that disturbs it by less than this is not worth another.
     pub disturbance_squared: f64,
+}
+
+impl Ample {
+    /// Blocks that have done their part leave room for those that have not: they are this much better than they need be.
+    pub const SLACK: f64 = 1.5;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -143,23 +149,6 @@ impl RunOrder {
         self.polishes.unwrap_or(self.method)
     }
 
-    /// The order for a sequel, if the snapshot passes.
-    pub fn followed_by(self, Sequel { job, run, rhs }: Sequel, snapshot: SnapshotNumber) -> Self {
-        let heads = Some(snapshot.into());
-        Self {
-            job,
-            submission: None,
-            run,
-            rhs,
-            past: heads,
-            guess: heads,
-            sent_past: None,
-            levelling: None,
-            began_s: 0.0,
-            ..self
-        }
-    }
-
     /// On one track a worker never goes back to a lower rank, since it has thrown away that run's letters.
     pub fn rank(&self) -> (SetupId, RunId) {
         (self.setup, self.run)
@@ -178,15 +167,6 @@ pub(crate) struct SnapshotOrder {
     /// How long a block waits for coarse values that all can share, before it freezes on its own.
     pub patience: Duration,
     pub subject: Subject,
-    pub sequel: Option<Sequel>,
-}
-
-/// The time step that goes on from a snapshot's values if they are certified, with the run that it will then have.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Sequel {
-    pub job: JobId,
-    pub run: RunId,
-    pub rhs: DatasetId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -330,6 +310,9 @@ impl Briefing {
 pub(crate) struct Assignment {
     pub work: Work,
     pub duties: BTreeMap<UnitId, Duty>,
+    pub march: Option<Arc<MarchOrder>>,
+    /// Those of the march's steps, for its blocks.
+    pub forcings: BTreeSet<BlobName>,
     /// Other workers' units that it is to keep ready.
     pub standbys: BTreeMap<UnitId, (Standby, Duty)>,
     /// The model's, while warm ones may be set up.
@@ -377,8 +360,6 @@ pub(crate) struct Duty {
     pub rhs: Option<Hash>,
     /// Whether its job has been submitted with that hash.
     pub is_rhs_pinned: bool,
-    /// That of the snapshot's sequel.
-    pub next_rhs: Option<Hash>,
     pub past: Option<BlobName>,
     pub guess: Option<BlobName>,
     /// Of [the run](RunOrder::centre), if that has one. Otherwise the run's own guess, for a successor that starts from a checkpoint: it must pin

@@ -12,6 +12,7 @@
 mod archive;
 mod ballots;
 mod downward;
+mod march;
 mod routes;
 mod spares;
 mod upward;
@@ -23,6 +24,7 @@ pub(crate) use ballots::*;
 use bytes::Bytes;
 pub(crate) use downward::*;
 use freewheel_model::Layout;
+pub(crate) use march::*;
 pub(crate) use routes::*;
 use serde::{Deserialize, Serialize};
 pub(crate) use spares::*;
@@ -102,6 +104,10 @@ notices! {
     Holdings holdings: Holdings,
     Pulse pulse: Pulse,
     Tallied tallied: Arc<[Tallied]>,
+    // The time steps that need no more sweeps at a host, or at a site, and those that a lead has called.
+    Ready ready: RunsByTrack,
+    SiteReady site_ready: RunsByTrack,
+    Called called: RunsByTrack,
     Commissions commissions: Arc<BTreeMap<CommissionId, CommissionState>>,
     Witnessed witnessed: Witnessed,
     Replicate replicate: Term,

@@ -351,6 +351,10 @@ impl Running {
             self.host.brief(briefing.clone(), &mut self.post, &mut self.mailboxes);
             self.deputise(&briefing.hearers);
         }
+        self.post
+            .heard(lead.worker)
+            .and_then(|heard| heard.called.as_ref())
+            .inspect(|calls| self.host.hear_calls(calls));
     }
 
     fn deputise(&mut self, hearers: &[WorkerId]) {

@@ -58,6 +58,11 @@ impl Auditor {
         }
         let model = self.catalog.models.get(&job.model);
         let model = model.ok_or_else(|| Promise::Durable.broken(format!("job {} has no model", job.id)))?;
+        // A step that repeats a forcing is owed no new receipts for it.
+        if job.is_time_step() && self.history.values().any(|history| history[0].1.rhs == job.rhs) {
+            self.count("steps that repeat a forcing");
+            return Ok(());
+        }
         let is_uploaded = matches!(self.orders[&job.key].0.guess, Source::File(_));
         let mut datasets =
             [model.rows, job.rhs].into_iter().chain(job.guess.filter(|_| is_uploaded && !job.state.has_ended()));
@@ -89,7 +94,7 @@ impl Auditor {
         Ok(())
     }
 
-    fn judge_tolerance(&mut self, id: JobId, x: &[f64], order: &Order) -> Result<(), Breach> {
+    pub(super) fn judge_tolerance(&mut self, id: JobId, x: &[f64], order: &Order) -> Result<(), Breach> {
         let Tolerance { relative, absolute, reduction, norm, max_error, .. } = order.options.tolerance;
         let (equations, zero) = (Equations::of(order), vec![0.0; x.len()]);
         let guess = match &order.guess {

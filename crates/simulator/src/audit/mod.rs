@@ -5,6 +5,7 @@
 mod copies;
 mod error;
 mod jobs;
+mod march;
 mod queue;
 mod references;
 mod repairs;
@@ -114,6 +115,7 @@ pub(crate) struct Auditor {
     orders: BTreeMap<String, (Rc<Order>, Duration)>,
     pub(crate) results: BTreeMap<JobId, Vec<f64>>,
     certified_members: BTreeMap<(SeriesId, u32), JobId>,
+    frozen: march::FrozenValues,
     /// When each model was first committed with an amplification.
     amplified_at: BTreeMap<ModelId, Duration>,
     startable: queue::Startable,
@@ -159,6 +161,10 @@ impl Auditor {
     pub fn judge(&mut self, sighting: Sighting, world: &World) -> Result<(), Breach> {
         match sighting {
             Sighting::Committed(writes) => self.judge_commit(writes, world).map(|()| self.note_version(world)),
+            Sighting::Froze(snapshot, block, values) => {
+                self.note_frozen(snapshot, block, values);
+                Ok(())
+            }
             Sighting::Replicated { node, is_new } => self.judge_replica(node, is_new, world),
             Sighting::Deleted(node, _) if world[node].is_guest => Ok(()),
             // A worker that joins a restored store may be given a spare copy, and be told to delete that.
@@ -229,6 +235,7 @@ impl Auditor {
         let started = jobs.iter().filter(|(id, job)| job.state == JobState::Running && was_queued(id));
         let started = Vec::from_iter(started.map(|(id, _)| *id));
         for (id, job) in jobs {
+            self.judge_steps_before(&job)?;
             self.judge_member(&job)?;
             self.judge_job(&job, world)?;
             self.history.entry(id).or_default().push((world.now, JobRecord::clone(&job)));

@@ -12,7 +12,10 @@ use crate::{Order, Source, world::World};
 impl Auditor {
     /// What a job is to solve. A time step's equations are made here, from the heads that the auditor itself saw certified.
     pub(super) fn order_of(&self, job: &JobRecord) -> Rc<Order> {
-        let order = &self.orders[&job.key].0;
+        self.with_its_past(&self.orders[&job.key].0)
+    }
+
+    pub(super) fn with_its_past(&self, order: &Rc<Order>) -> Rc<Order> {
         let before = order.member.filter(|_| matches!(order.guess, Source::Predecessor));
         let past = before.and_then(|member| self.certified_members.get(&(member.series, member.index - 1)));
         let (Some(past), Source::File(forcing)) = (past.map(|job| &self.results[job]), &order.rhs) else {
@@ -43,7 +46,7 @@ impl Auditor {
             require!(EndsOnce, rival.is_none(), "jobs {rival:?} and {} are both results of {member:?}", job.id);
             self.count("members certified");
             if job.events.iter().any(|event| event.text.contains("moved on too soon")) {
-                self.count("steps certified after their sequel was called off");
+                self.count("steps certified after workers were recalled from a march");
             }
         } else if job.awaits_predecessor() && job.version == 1 {
             self.count("steps acknowledged ahead of their past");
@@ -81,7 +84,8 @@ impl Auditor {
             }
             for job in self.catalog.jobs.values() {
                 let Some(place) = job.member.filter(|place| place.series == *id) else { continue };
-                let has_a_next = self.certified_members.contains_key(&(*id, place.index + 1));
+                let has_a_next = self.certified_members.contains_key(&(*id, place.index + 1))
+                    || !job.state.has_ended() && new.member(place.index + 1).is_some_and(|it| it.is_certified());
                 let is_unwanted = match new.spec.conduct.as_ref().map(|conduct| &conduct.keep) {
                     Some(Keep::Steps(kept)) => has_a_next && !kept.contains(&place.index),
                     Some(Keep::Extracts) => has_extract(place, job.id, world),

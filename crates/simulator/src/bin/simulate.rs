@@ -41,6 +41,9 @@ struct Arguments {
     /// Gives each seed's fleet a transient run, whose steps are submitted ahead as the members of one series.
     #[arg(long, conflicts_with_all = ["varied", "series", "sick", "switches"])]
     chain: bool,
+    /// Gives each seed's fleet a long simulation in stress periods, most of whose steps the workers take by themselves.
+    #[arg(long, conflicts_with_all = ["varied", "series", "sick", "switches", "chain"])]
+    march: bool,
     /// Gives each seed's fleet many users, whose jobs run side by side.
     #[arg(long, conflicts_with_all = ["series", "sick", "switches", "chain"])]
     crowd: bool,
@@ -106,6 +109,7 @@ fn main() -> ExitCode {
         hollows,
         disaster,
         chain,
+        march,
         crowd,
         failing,
         repair,
@@ -124,6 +128,7 @@ fn main() -> ExitCode {
     let threads = threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
     let (simulate, command): (fn(_) -> _, _) = match (series, sick, switches) {
         _ if chain => (simulate_chain, "simulate --chain"),
+        _ if march => (freewheel_simulator::simulate_march, "simulate --march"),
         (true, ..) => (simulate_series, "simulate --series"),
         (_, true, _) => (simulate_sickness, "simulate --sick"),
         (.., true) => (simulate_switches, "simulate --switches"),

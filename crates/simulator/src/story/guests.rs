@@ -46,7 +46,7 @@ pub(super) async fn work_with_guests(simulation: &Simulation, client: &Client, m
     let (until, kind, users_dice) = (last_fault.max(dice.seconds(2.0, 6.0)), dice.count(0..=9), dice.fork());
     let work = async {
         match kind {
-            0 => chain::step_through(simulation, users_dice).await,
+            0 => chain::step_through(simulation, users_dice, false).await,
             1 => series::step_through(simulation, until, users_dice).await,
             2 => switches::work_through(simulation, until, users_dice).await,
             3 => crowd::work(simulation, until, users_dice).await,

@@ -55,7 +55,15 @@ pub fn simulate_series(seed: u64) -> Result<Statistics, Breach> {
 pub fn simulate_chain(seed: u64) -> Result<Statistics, Breach> {
     simulate_story(seed, async |simulation: &Simulation, _: &Client, mut dice: Dice| {
         let (_, storm) = faults::storm(simulation, dice.fork());
-        try_join(chain::step_through(simulation, dice), storm).await.map(drop)
+        try_join(chain::step_through(simulation, dice, false), storm).await.map(drop)
+    })
+}
+
+/// The same with a long simulation, most of whose steps the workers take by themselves.
+pub fn simulate_march(seed: u64) -> Result<Statistics, Breach> {
+    simulate_story(seed, async |simulation: &Simulation, _: &Client, mut dice: Dice| {
+        let (_, storm) = faults::storm(simulation, dice.fork());
+        try_join(chain::step_through(simulation, dice, true), storm).await.map(drop)
     })
 }
 

@@ -101,6 +101,7 @@ pub(crate) struct Slot {
 pub(crate) enum Sighting {
     Committed(Vec<(String, Option<Bytes>)>),
     Deleted(Node, BlobName),
+    Froze(freewheel_protocol::SnapshotNumber, freewheel_model::BlockId, Bytes),
     Replicated {
         node: Node,
         is_new: bool,

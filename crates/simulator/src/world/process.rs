@@ -360,6 +360,9 @@ impl World {
                 assert!(process.tasks[0] <= process.threads && process.tasks[1] <= express_threads(process.threads));
                 self.tasks[usize::from(task.0.is_express)] += 1;
                 let (computed, effort) = task.run_metered();
+                let frozen =
+                    computed.frozen().map(|(number, block, x)| Sighting::Froze(number, block, x.bytes().clone()));
+                self.sightings.extend(frozen);
                 self.set_ups += u64::from(effort == freewheel_protocol::Effort::SetUp);
                 self.schedule(took, node, Some(life), Happening::Input(Input::Computed(computed)));
             }

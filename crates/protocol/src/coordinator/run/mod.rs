@@ -11,13 +11,14 @@ use freewheel_strategy::{Live, Strategy};
 
 use super::{
     Coordinator,
+    march::March,
     sites::Sites,
     snapshot::Snapshot,
     timing::Timing,
     vigil::{HoldUp, Vigil},
 };
 use crate::{
-    Activity, Dataset, Event, JobId, JobState, RunId, Time,
+    Activity, Dataset, Event, JobId, JobState, Time,
     notice::{Aim, Guessing, Progress, RunOrder, Subject},
 };
 
@@ -26,6 +27,9 @@ pub(super) struct Run {
     pub layout: Arc<Layout>,
     pub progress: Progress,
     pub snapshot: Option<Snapshot>,
+    pub march: Option<March>,
+    /// The workers came to it by themselves.
+    pub has_marched: bool,
     pub timing: Timing,
     pub vigil: Vigil,
     /// Since when it has lacked memory that it has no hope of getting.
@@ -47,8 +51,6 @@ pub(super) struct JobSoFar {
     pub stuck_after: Duration,
     /// How often a worker has dropped its set-up as too large, while its site lacked nobody.
     pub sheddings: u32,
-    /// The run in which one of its snapshots was given a sequel.
-    pub sequel_of: Option<RunId>,
 }
 
 impl Run {
@@ -56,8 +58,18 @@ impl Run {
         self.job.clock.1 + (now - self.job.clock.0).as_secs_f64()
     }
 
+    /// In a march the time limit is that of the step which the workers are in.
+    pub fn restart_clock(&mut self, now: Time) {
+        self.job.clock = (now, 0.0);
+    }
+
+    /// The share of the workers' computing that has gone to snapshots.
+    pub fn detection_share(&self) -> f64 {
+        Some(self.progress.detection_s / self.progress.busy_s).filter(|it| it.is_finite()).unwrap_or(0.0)
+    }
+
     pub fn is_underway(&self) -> bool {
-        self.progress.rounds > 1
+        self.progress.rounds > 1 || self.has_marched
     }
 
     pub fn is_linearised(&self) -> bool {
@@ -170,7 +182,10 @@ impl Coordinator {
             |strategy| if has_lost_its_centre { strategy.abandon_centre() } else { strategy.reconsider() },
         );
         self.observe(now, id, sites);
-        if self.ledger.wanted.jobs.contains_key(&id) && self.runs.contains_key(&id) {
+        if self.runs.get(&id).is_some_and(|run| run.march.is_some()) {
+            self.keep_record(now, id, sites);
+            self.tend_march(now, id, sites);
+        } else if self.ledger.wanted.jobs.contains_key(&id) && self.runs.contains_key(&id) {
             self.tend_snapshot(now, id, sites);
             self.keep_record(now, id, sites);
         } else if let Some(draft) = self.drafts.jobs.get(&id).filter(|draft| draft.record.member.is_none()) {
@@ -196,7 +211,7 @@ impl Coordinator {
         if witnessed_s.is_finite() && witnessed_s > run.elapsed_s(now) {
             run.job.clock = (now, witnessed_s);
         }
-        if run.all_have_swept() {
+        if run.all_have_swept() && run.march.is_none() {
             run.timing.observe(now, &run.progress);
         }
         let mut missing = sites.missing(
@@ -213,7 +228,7 @@ impl Coordinator {
         if !sites.missing(&run.layout, run.order.guess.as_slice()).is_empty() {
             run.job.strategy.handle_spoilt_guess();
         }
-        let is_storing = run.snapshot.as_ref().is_some_and(|snapshot| snapshot.order.keep);
+        let is_storing = run.march.is_some() || run.snapshot.as_ref().is_some_and(|snapshot| snapshot.order.keep);
         let trouble = sites.storage_trouble(&run.layout, self.copies).filter(|_| is_storing || !run.all_have_swept());
         let hold_up = match trouble {
             _ if !missing.is_empty() => Some(HoldUp::Missing(missing)),
@@ -227,12 +242,15 @@ impl Coordinator {
         let hold_up = hold_up.or(is_outranked.then(|| HoldUp::Waiting("yielding to jobs of a higher priority".into())));
         run.vigil.note_awaited(now, sites.awaited(id, &run.layout));
         let observation = run.vigil.observe(now, sites, &run.layout, &run.progress, hold_up);
-        run.job.strategy.observe(run.live());
+        if run.march.is_none() {
+            run.job.strategy.observe(run.live());
+        }
         if observation.upset {
             run.job.strategy.handle_upset();
         }
         if observation.is_unsettled {
             run.snapshot.iter_mut().for_each(|snapshot| snapshot.is_doubtful = true);
+            run.march.iter_mut().for_each(|march| march.is_upset = true);
             run.job.strategy.handle_takeover();
         }
         observation.events.into_iter().for_each(|event| run.note(now, event));

@@ -42,11 +42,10 @@ impl Coordinator {
         let so_far = JobSoFar {
             strategy,
             clock: (now, job.elapsed_s),
-            head_start_s: 0.0,
             events: Vec::new(),
             stuck_after: STUCK,
+            head_start_s: 0.0,
             sheddings: 0,
-            sequel_of: None,
         };
         let order = inherited.unwrap_or_else(|| self.new_order(id, track, &so_far.strategy, false, so_far.clock.1));
         let me = self.me;
@@ -61,6 +60,9 @@ impl Coordinator {
             let how = if inherited.is_some() { "took the job over" } else { "resumed the job from what was stored" };
             run.note(now, format!("worker {me} became coordinator, and {how}"));
             run.job.strategy.handle_upset();
+        }
+        if inherited.is_none() {
+            self.follow_last_step(now, id);
         }
     }
 
@@ -102,7 +104,7 @@ impl Coordinator {
         let kept = kept.filter(|last| !self.tracks.is_spoilt(last));
         let setup = kept.map_or_else(|| SetupId(self.ledger.take_number()), |last| last.setup);
         let (run, guess) = (RunId(self.ledger.take_number()), strategy.guess().map(|guess| guess.id));
-        let order = RunOrder {
+        RunOrder {
             track,
             is_vacant: false,
             job: id,
@@ -122,8 +124,7 @@ impl Coordinator {
             aim,
             levelling,
             began_s,
-        };
-        self.tracks.foretold_as(&order).unwrap_or(order)
+        }
     }
 
     fn begin(&mut self, now: Time, order: RunOrder, layout: Arc<Layout>, job: JobSoFar) -> &mut Run {
@@ -134,7 +135,19 @@ impl Coordinator {
         tracing::debug!(target: "timeline", "ordered run {}", order.run);
         self.tracks.order(now, order);
         let (snapshot, starving_since, gaps) = (None, None, Some(Vec::new()));
-        let run = Run { order, layout, progress, snapshot, timing, vigil, starving_since, gaps, job };
+        let run = Run {
+            order,
+            layout,
+            progress,
+            snapshot,
+            march: None,
+            has_marched: false,
+            timing,
+            vigil,
+            starving_since,
+            gaps,
+            job,
+        };
         self.runs.entry(order.job).insert_entry(run).into_mut()
     }
 }

@@ -5,6 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use super::stepping::{Foresight, Marches};
 use crate::{
     Catalog, Chore, ChoreFailure, ChoreId, ChoreOutcome, ChoreWork, Conduct, Gravity, JobId, JobState, Keep, Making,
     Member, MemberInput, Membership, ModelId, Refusal, Reply, SeriesId, SeriesRecord, SeriesSpec, SeriesState, Time,
@@ -23,7 +24,7 @@ const MOST_NOTE_BYTES: usize = 16 << 10;
 
 /// One attempt at one series, on one model.
 pub(super) struct Attempt {
-    number: u32,
+    pub number: u32,
     model: ModelId,
     /// Nothing more is to be done for the members before this.
     front: u32,
@@ -34,6 +35,8 @@ pub(super) struct Attempt {
     chores: BTreeMap<Purpose, Standing>,
     /// For each of the series' own models, the last member that is known to need it.
     pub needed_until: BTreeMap<ModelId, u32>,
+    pub foresight: Foresight,
+    pub marches: Marches,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,6 +44,8 @@ enum Purpose {
     Make(u32),
     Repeat(u32),
     Read(u32),
+    /// The steps from this one on.
+    Foresee(u32),
     Describe,
 }
 
@@ -95,9 +100,18 @@ impl Coordinator {
             // What was under way for a batch that has moved would wait for the site that it has left.
             let (number, model) = (series.spec.attempt, series.model());
             let attempt = former.remove(&series.id).filter(|it| (it.number, it.model) == (number, model));
-            let (chores, needed_until) = Default::default();
-            let attempt =
-                attempt.unwrap_or(Attempt { number, model, front: 0, unread: 0, done_at: None, chores, needed_until });
+            let (chores, needed_until, foresight, marches) = Default::default();
+            let attempt = attempt.unwrap_or(Attempt {
+                number,
+                model,
+                front: 0,
+                unread: 0,
+                done_at: None,
+                chores,
+                needed_until,
+                foresight,
+                marches,
+            });
             self.conductor.attempts.insert(series.id, attempt);
             let verdict = self.conduct(now, &series);
             self.record_verdict(series.id, verdict);
@@ -115,9 +129,17 @@ impl Coordinator {
         };
         let (mut room, mut note) = (self.room_in_window(series, conduct), None);
         let (mut reads, mut next, mut steps_ahead) = (conduct.window, pass.turn, 0);
+        let marching = self.marching_steps(series.id);
         while next < series.spec.length {
             let (index, member) = (next, series.member(next));
             let is_open = member.is_none_or(|it| it.outcome.is_none());
+            // The workers are past the first step that has yet to be judged, and a repeat takes no room.
+            if is_open && index < marching.end && (index <= marching.start || member.is_none()) {
+                next += 1;
+                continue;
+            } else if member.is_none() && self.must_be_made(series, index) != Some(true) {
+                break;
+            }
             steps_ahead = u32::from(is_open) + if index.is_multiple_of(series.spec.steps()) { 0 } else { steps_ahead };
             // The scenarios of a batch go through their steps side by side.
             next = (index + 1).next_multiple_of(if steps_ahead < MOST_STEPS_AHEAD { 1 } else { series.spec.steps() });
@@ -145,6 +167,10 @@ impl Coordinator {
                 }
             }
         }
+        let unforeseen = self.attempt(series.id).foresight.wanted(pass.turn, series.spec.length);
+        if let Some(steps) = unforeseen.filter(|_| series.is_made_ahead()) {
+            self.see_to(&pass, Purpose::Foresee(steps.start), || ChoreWork::Foresee { steps });
+        }
         let Attempt { front, chores, done_at, .. } = self.attempt(series.id);
         chores.retain(|purpose, standing| standing.chore.is_some() || purpose.index() >= *front);
         if *front < series.spec.length {
@@ -156,7 +182,7 @@ impl Coordinator {
     }
 
     /// How many members may be unfinished. Those of a paced series count until its reader has discarded them.
-    fn room_in_window(&mut self, series: &SeriesRecord, conduct: &Conduct) -> u32 {
+    pub(super) fn room_in_window(&mut self, series: &SeriesRecord, conduct: &Conduct) -> u32 {
         if !conduct.is_paced {
             // Members that run side by side tend to end together, so each needs one more to be ready.
             let is_its =
@@ -295,6 +321,11 @@ impl Coordinator {
         let standing = attempt.chores.values_mut().find(|it| it.chore.as_ref().is_some_and(|chore| chore.id == id))?;
         (standing.ended_at, standing.failure) = (now, None);
         match (standing.chore.take()?.work, outcome) {
+            (ChoreWork::Foresee { steps }, ChoreOutcome::Foreseen(repeats)) => {
+                attempt.foresight.learn(steps, repeats, attempt.front);
+            }
+            // Making the steps will tell what is wrong.
+            (ChoreWork::Foresee { steps }, _) => attempt.foresight.learn(steps, &[], attempt.front),
             // It is given again after a pause, until there is room.
             _ if outcome.leaves_an_extract() && self.ledger.check_room_in_store().is_err() => {}
             (_, ChoreOutcome::Failed(failure)) => {
@@ -349,7 +380,7 @@ impl Coordinator {
 impl Purpose {
     fn index(self) -> u32 {
         match self {
-            Self::Make(index) | Self::Repeat(index) | Self::Read(index) => index,
+            Self::Make(index) | Self::Repeat(index) | Self::Read(index) | Self::Foresee(index) => index,
             Self::Describe => 0,
         }
     }

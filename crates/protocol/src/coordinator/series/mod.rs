@@ -4,6 +4,7 @@
 //! - [`origin`] fixes the job that it starts from.
 //! - [`conducting`] has each member made and read when its turn is near, and ends the series.
 //! - [`places`] keeps jobs and their places in step, and hands a time step the result before it.
+//! - [`stepping`] makes the steps of a simulation that repeat a forcing.
 //! - [`release`] says when a member that is no longer wanted may go.
 //! - [`retention`] deletes a member together with what was made for it.
 //!
@@ -15,6 +16,7 @@ mod origin;
 mod places;
 mod release;
 mod retention;
+mod stepping;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -90,7 +92,7 @@ impl Coordinator {
         series.ok_or_else(|| Refusal::NotFound(format!("there is no series {id}")))
     }
 
-    fn edit_series(&mut self, id: SeriesId) -> &mut SeriesRecord {
+    pub(super) fn edit_series(&mut self, id: SeriesId) -> &mut SeriesRecord {
         Arc::make_mut(self.ledger.edit().series.get_mut(&id).expect("it has been looked up"))
     }
 

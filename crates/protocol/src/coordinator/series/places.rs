@@ -149,7 +149,8 @@ impl Coordinator {
         for id in Vec::from_iter(members.map(|job| job.id)) {
             self.cancel_if_unwanted(id);
             self.note_outcome(id);
-            has_linked |= self.link(id).is_some();
+            let waiting = self.queue_repeat(id).unwrap_or(id);
+            has_linked |= self.link(waiting).is_some();
         }
         has_linked
     }
@@ -176,7 +177,7 @@ impl Coordinator {
         }
     }
 
-    fn note_outcome(&mut self, id: JobId) -> Option<()> {
+    pub(in crate::coordinator) fn note_outcome(&mut self, id: JobId) -> Option<()> {
         let job = &self.ledger.wanted.jobs[&id];
         let (_, member) = self.place_of(job).filter(|(_, member)| job.state.has_ended() && member.outcome.is_none())?;
         self.note_member(job.member?, Member { outcome: Some(job.state), ..member });

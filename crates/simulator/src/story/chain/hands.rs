@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, rc::Rc, sync::Arc, time::Duration};
 
 use freewheel_protocol::{
     Chore, ChoreFailure, ChoreOutcome, ChoreWork, Derivation, Difference, Gravity, JobId, JobRecord, Making,
-    Membership, Refusal, Request, SeriesId,
+    Membership, Refusal, Repeat, Request, SeriesId,
 };
 
 use super::Plot;
@@ -52,6 +52,16 @@ impl Plot {
             ChoreWork::Read { job, .. } => {
                 self.simulation.sleep(dice.seconds(0.001, 0.5)).await;
                 ChoreOutcome::Read(job.to_string())
+            }
+            ChoreWork::Foresee { steps } => {
+                let foresee = |index| {
+                    let place = Membership { series: chore.series, index };
+                    let order =
+                        self.repeats.contains(&index).then(|| self.order(place, &place.key(chore.attempt), None))?;
+                    self.simulation.auditor().expect_job(&order, self.simulation.now());
+                    Some(Repeat { timetable: None })
+                };
+                ChoreOutcome::Foreseen(steps.clone().map(foresee).collect())
             }
             ChoreWork::Relocate | ChoreWork::Resubmit { .. } | ChoreWork::Carry { .. } => failed(Gravity::Lasting),
             ChoreWork::Describe => ChoreOutcome::Described(self.conduct.clone()),

@@ -21,6 +21,8 @@ use super::switches::wetland;
 use crate::{Breach, Client, Dice, Order, Problem, Simulation, Source};
 
 const MEMBERS: u32 = 8;
+/// Enough for several groups.
+const STEPS_OF_A_MARCH: u32 = 30;
 
 /// What the users want, which stands for the plan.
 struct Plot {
@@ -32,6 +34,8 @@ struct Plot {
     orders: Vec<Order>,
     /// The members of a batch whose input is bad.
     unsound: BTreeSet<u32>,
+    /// The steps that have the forcing of the one before.
+    repeats: BTreeSet<u32>,
     origin: Option<JobId>,
     from_last: bool,
     discards: bool,
@@ -40,10 +44,13 @@ struct Plot {
     dice: RefCell<Dice>,
 }
 
-pub(super) async fn step_through(simulation: &Simulation, mut dice: Dice) -> Result<(), Breach> {
+pub(super) async fn step_through(simulation: &Simulation, mut dice: Dice, is_long: bool) -> Result<(), Breach> {
     let client = Client::new(simulation, dice.fork());
     client.await_cluster().await?;
-    let plot = Rc::new(Plot::draw(simulation, &client, dice.fork()).await?);
+    let plot = Rc::new(match is_long {
+        true => Plot::draw_long(simulation, &client, dice.fork()).await?,
+        false => Plot::draw(simulation, &client, dice.fork()).await?,
+    });
     let users = async {
         let commands = try_join_all((0..dice.pick(&[1, 1, 2])).map(|_| plot.insist()));
         try_join(commands, plot.meddle()).await?;
@@ -79,12 +86,50 @@ impl Plot {
             conduct,
             orders,
             unsound: (0..MEMBERS).filter(|_| !is_chain && dice.chance(0.08)).collect(),
+            repeats: BTreeSet::new(),
             origin,
             from_last: origin.is_some() && dice.chance(0.5),
             discards,
             length: if is_chain && dice.chance(0.4) { dice.count(1..=6) as u32 } else { MEMBERS }.into(),
             dice: dice.into(),
         })
+    }
+
+    /// A simulation in stress periods, with one tolerance, and now and then a step of another length.
+    async fn draw_long(simulation: &Simulation, client: &Client, mut dice: Dice) -> Result<Self, Breach> {
+        let (drawn, repeating) = (draw_orders(simulation, true, &mut dice), dice.pick(&[0.0, 0.7, 0.9, 1.0]));
+        let options =
+            JobOptions { audit: false, tolerance: Tolerance::relative(dice.scale(1e-9, 1e-4)), ..drawn[0].options };
+        let repeats = BTreeSet::from_iter((2..STEPS_OF_A_MARCH).filter(|_| dice.chance(repeating)));
+        let mut orders = vec![Order { options, ..drawn[0].clone() }];
+        for index in 1..STEPS_OF_A_MARCH {
+            let is_usual = |order: &&Order| order.problem.name == drawn[0].problem.name;
+            let choices =
+                if dice.chance(0.1) { drawn.clone() } else { drawn.iter().filter(is_usual).cloned().collect() };
+            let order = if repeats.contains(&index) { orders[index as usize - 1].clone() } else { dice.pick(&choices) };
+            orders.push(Order { options, ..order });
+        }
+        let (kept, discards) = (dice.pick(&[0.0, 0.0, 0.1, 0.5, 1.0]), dice.chance(0.5));
+        let keep = Keep::Steps((0..STEPS_OF_A_MARCH).filter(|_| dice.chance(kept)).collect());
+        let is_paced = discards && dice.chance(0.3);
+        Ok(Self {
+            simulation: simulation.clone(),
+            model: client.load(&orders[0].problem).await?,
+            is_chain: true,
+            conduct: Conduct { making: Making::Ahead, window: 3, steps: 1, keep, is_paced },
+            orders,
+            unsound: BTreeSet::new(),
+            repeats,
+            origin: None,
+            from_last: false,
+            discards,
+            length: if dice.chance(0.3) { dice.count(1..=25) as u32 } else { STEPS_OF_A_MARCH }.into(),
+            dice: dice.into(),
+        })
+    }
+
+    fn members(&self) -> u32 {
+        self.orders.len() as u32
     }
 
     fn dice(&self) -> Dice {

@@ -7,7 +7,7 @@ use freewheel_protocol::{
     SeriesSpec, SeriesState,
 };
 
-use super::{MEMBERS, Plot};
+use super::Plot;
 use crate::{Breach, Client, Promise, audit::require, world::Cue};
 
 /// A command is run again only because of a user's own doing, or a past that was destroyed.
@@ -18,7 +18,7 @@ impl Plot {
     pub async fn insist(&self) -> Result<(), Breach> {
         let (client, mut dice) = (self.client(), self.dice());
         for _ in 0..dice.pick(&[0, 0, 1, 2]) {
-            let series = self.run(&client, dice.count(0..=MEMBERS as usize) as u32).await?.0;
+            let series = self.run(&client, dice.count(0..=self.members() as usize) as u32).await?.0;
             self.simulation.sleep(dice.seconds(0.01, 3.0)).await;
             if dice.chance(0.5) {
                 client.ask(Request::CancelSeries { series: series.id, attempt: series.spec.attempt }).await?.ok();
@@ -38,7 +38,7 @@ impl Plot {
     }
 
     fn lengthen(&self) -> bool {
-        self.length.replace(MEMBERS) < MEMBERS
+        self.length.replace(self.members()) < self.members()
     }
 
     async fn run_to_the_end(&self, client: &Client) -> Result<Arc<SeriesRecord>, Breach> {
@@ -127,7 +127,7 @@ impl Plot {
                 // That may not have been committed yet.
                 Err(Refusal::Conflict(_)) if self.length.get() != length => {}
                 Err(Refusal::Conflict(_))
-                    if self.record().is_some_and(|it| it.spec.length != length || length == MEMBERS) => {}
+                    if self.record().is_some_and(|it| it.spec.length != length || length == self.members()) => {}
                 other => return Err(Promise::TrueAnswers.broken(format!("a series was begun with {other:?}"))),
             }
         }
@@ -142,7 +142,7 @@ impl Plot {
         let (client, mut dice) = (self.client(), self.dice());
         for _ in 0..dice.pick(&[0, 0, 1, 3]) {
             let (index, deadline) =
-                (dice.count(0..=MEMBERS as usize - 1), self.simulation.now() + Duration::from_secs(20));
+                (dice.count(0..=self.members() as usize - 1), self.simulation.now() + Duration::from_secs(20));
             let victim = || self.record()?.member(index as u32).filter(Member::is_certified).map(|it| it.job);
             while victim().is_none() && self.simulation.now() < deadline {
                 self.simulation.wait_for(Some(Cue::Committed), Duration::from_secs(1)).await;
@@ -166,7 +166,7 @@ impl Plot {
         let client = self.client();
         let is_sound = |index: u32| self.unsound.range(index - index % self.conduct.steps..=index).next().is_none();
         let has_all = |it: &SeriesRecord| {
-            (0..MEMBERS).all(|at| it.member(at).is_some_and(|member| member.is_certified()) == is_sound(at))
+            (0..self.members()).all(|at| it.member(at).is_some_and(|member| member.is_certified()) == is_sound(at))
         };
         let mut tries = 0..MOST_RUNS;
         let series = loop {
@@ -178,10 +178,10 @@ impl Plot {
             }
         };
         // One step may stay beside the last, if the disks show that it is the safer.
-        let mut last = series.member(MEMBERS - 1).filter(|_| self.is_chain);
+        let mut last = series.member(self.members() - 1).filter(|_| self.is_chain);
         for (index, member) in (0..).zip(series.members.iter().flatten()) {
             let is_unwanted = match &self.conduct.keep {
-                _ if self.is_chain && index + 1 == MEMBERS => false,
+                _ if self.is_chain && index + 1 == self.members() => false,
                 Keep::All => false,
                 Keep::Steps(kept) => !kept.contains(&index),
                 Keep::Extracts => true,
