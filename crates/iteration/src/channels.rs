@@ -19,6 +19,18 @@ pub(crate) const REVISION: Channel = Channel::Start(6);
 /// Between neighbouring blocks, once for each round trip while either needs to know how long that takes.
 pub(crate) const ECHO: Channel = Channel::Start(7);
 
+/// In a joint solve, from the owner: the squares whose columns it wants, the places whose heads it wants, and its heads for the others.
+pub(crate) const SQUARES_WANTED: Channel = Channel::Start(8);
+pub(crate) const RIM_WANTED: Channel = Channel::Start(9);
+pub(crate) const CORE: Channel = Channel::Start(10);
+/// The answers to the first two.
+pub(crate) const COLUMNS: Channel = Channel::Start(11);
+pub(crate) const RIM: Channel = Channel::Start(12);
+
+pub(crate) fn is_of_a_joint_solve(channel: Channel) -> bool {
+    (SQUARES_WANTED..=RIM).contains(&channel)
+}
+
 /// A time step's right-hand side, on a neighbour's overlap.
 pub(crate) const RHS: Channel = Channel::Start(14);
 /// A stored vector that is being [spread](crate::spread) before the run proper.

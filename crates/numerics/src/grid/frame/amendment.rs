@@ -1,6 +1,6 @@
 //! Changing a frame's equations between sweeps, as a nonlinear system does.
 
-use super::Frame;
+use super::{Follower, Frame};
 
 impl Frame {
     /// Changes `x`. The residuals must then be [taken](Self::take_afresh).
@@ -53,13 +53,18 @@ impl Frame {
         self.levels.follow_ring(&mut self.r);
     }
 
-    /// Gives the head under which each coarse point is dry, or −∞. The neighbours must be given the same.
-    pub fn set_bottoms(&mut self, bottoms: Vec<f64>) {
-        self.ring.bottoms = self.points.cells.iter().copied().zip(bottoms).collect();
+    /// The cells whose detail it [imports](Self::import) from a neighbour, and those whose detail it exports.
+    pub fn followers(&self, neighbour: usize) -> [&[Follower]; 2] {
+        self.ring.followers(neighbour)
     }
 
     /// Takes the ring's present values for its detail, until the neighbours say otherwise.
     pub fn keep_ring(&mut self) {
-        self.ring.keep(&self.coarse, &self.x);
+        self.keep_ring_at(|_| true);
+    }
+
+    /// The same, in some of its slots.
+    pub fn keep_ring_at(&mut self, is_kept: impl Fn(u32) -> bool) {
+        self.ring.keep(&self.coarse, &self.x, is_kept);
     }
 }

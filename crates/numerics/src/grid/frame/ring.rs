@@ -3,28 +3,22 @@
 //! The ring lies on coarse lines, and its cells follow the coarse values on those lines by weights that the frame and
 //! the cells' owner both know. What they differ by is their *detail*, which the owner sends. So a frame can move its
 //! ring to newer coarse values than the owner had.
-//!
-//! The weights are those of set-up, when every cell is wet. A cell that has dried has let go of those beside it, and its head may then
-//! move a thousand times as far as theirs. So other cells follow a coarse value only down to its *bottom*.
 
 /// A cell on a coarse line, and the two coarse points that it follows.
 #[derive(Clone, Copy)]
-pub(super) struct Follower {
+pub struct Follower {
     pub slot: u32,
     /// An end may be no point, as where the head is fixed, and is then past the last. A frame may even have none at all.
     pub points: [u32; 2],
     pub weights: [f32; 2],
     /// About that to each of its neighbours.
-    pub conductance: f32,
+    pub(super) conductance: f32,
 }
 
 impl Follower {
     #[inline]
-    fn interpolate(&self, coarse: &[f64], bottoms: &[(u32, f64)]) -> f64 {
-        let [first, second] = self.points.map(|point| {
-            let value = coarse.get(point as usize).copied().unwrap_or(0.0);
-            bottoms.get(point as usize).filter(|it| it.0 != self.slot).map_or(value, |it| value.max(it.1))
-        });
+    fn interpolate(&self, coarse: &[f64]) -> f64 {
+        let [first, second] = self.points.map(|point| coarse.get(point as usize).copied().unwrap_or(0.0));
         f64::from(self.weights[0]) * first + f64::from(self.weights[1]) * second
     }
 }
@@ -41,8 +35,6 @@ struct Side {
 
 pub(super) struct Ring {
     sides: Vec<Side>,
-    /// Each coarse point's slot and bottom. Empty if none can dry.
-    pub bottoms: Vec<(u32, f64)>,
 }
 
 impl Ring {
@@ -52,21 +44,23 @@ impl Ring {
             let detail = vec![0.0; imports.len()];
             Side { imports, exports, applied: detail.clone(), detail }
         };
-        Self { sides: sides.map(side).collect(), bottoms: Vec::new() }
+        Self { sides: sides.map(side).collect() }
+    }
+
+    pub fn followers(&self, neighbour: usize) -> [&[Follower]; 2] {
+        [&self.sides[neighbour].imports, &self.sides[neighbour].exports]
     }
 
     pub fn clear(&mut self) {
         self.sides.iter_mut().for_each(|side| side.detail.fill(0.0));
     }
 
-    /// Sets the detail to that of the ring's values in `x`.
-    pub fn keep(&mut self, coarse: &[f64], x: &[f64]) {
+    /// Sets the detail of some slots to that of their values in `x`.
+    pub fn keep(&mut self, coarse: &[f64], x: &[f64], is_kept: impl Fn(u32) -> bool) {
         for side in &mut self.sides {
-            side.detail = side
-                .imports
-                .iter()
-                .map(|cell| x[cell.slot as usize] - cell.interpolate(coarse, &self.bottoms))
-                .collect();
+            for (cell, detail) in side.imports.iter().zip(&mut side.detail).filter(|it| is_kept(it.0.slot)) {
+                *detail = x[cell.slot as usize] - cell.interpolate(coarse);
+            }
         }
     }
 
@@ -78,11 +72,7 @@ impl Ring {
     }
 
     pub fn export(&self, neighbour: usize, x: &[f64], coarse: &[f64]) -> Vec<f64> {
-        self.sides[neighbour]
-            .exports
-            .iter()
-            .map(|cell| x[cell.slot as usize] - cell.interpolate(coarse, &self.bottoms))
-            .collect()
+        self.sides[neighbour].exports.iter().map(|cell| x[cell.slot as usize] - cell.interpolate(coarse)).collect()
     }
 
     /// The sum of the squared inflows that setting it would cause.
@@ -96,7 +86,7 @@ impl Ring {
         for side in &mut self.sides {
             side.applied.copy_from_slice(&side.detail);
             for (cell, detail) in side.imports.iter().zip(&side.detail) {
-                let new = cell.interpolate(coarse, &self.bottoms) + detail;
+                let new = cell.interpolate(coarse) + detail;
                 rises[cell.slot as usize] = (new - std::mem::replace(&mut x[cell.slot as usize], new)) as f32;
             }
         }

@@ -8,6 +8,7 @@ use freewheel_groundwater::{
     scan::Directory,
 };
 use multiversion::multiversion;
+use serde::{Deserialize, Serialize};
 
 use super::{
     System,
@@ -31,6 +32,18 @@ pub(super) struct Outlets {
     is_upstream: bool,
     /// Each run of the tile's columns that are solved, with the excerpt's number for its first.
     runs: Vec<(Range<usize>, usize)>,
+}
+
+/// One record, with its fields in their order.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum Term {
+    Leak([f64; 1]),
+    Boundary([f64; 3]),
+    Ramp([f64; 3]),
+    Support([f64; 2]),
+    FixedFace([f64; 7]),
+    Well([f64; 1]),
+    Store([f64; 3]),
 }
 
 /// Those of one of the tile's lists. A row's follow each other.
@@ -81,6 +94,20 @@ impl<const N: usize> Records<N> {
     fn set_ends(&mut self, rows: usize) {
         refill(&mut self.ends, std::iter::repeat_n(0, if self.rows.is_empty() { 0 } else { rows }));
         (1..).zip(&self.rows).for_each(|(end, &row)| self.ends[row as usize] = end);
+    }
+
+    fn of(&self, row: usize) -> impl Iterator<Item = [f64; N]> {
+        let end = self.ends.get(row).map_or(0, |&end| end as usize);
+        let count = self.rows[..end].iter().rev().take_while(|&&it| it as usize == row).count();
+        (end - count..end).map(|at| across(&self.fields, at))
+    }
+
+    /// Of so many `rows`.
+    fn push(&mut self, row: u32, rows: usize, fields: [f64; N]) {
+        self.rows.push(row);
+        self.fields.iter_mut().zip(fields).for_each(|(to, field)| to.push(field));
+        self.ends.resize(rows, 0);
+        self.ends[row as usize] = self.rows.len() as u32;
     }
 
     fn clear(&mut self) {
@@ -151,6 +178,38 @@ impl Outlets {
             .fill(rows, [&it.head, &it.bottom, &it.thickness, &it.conductance, &it.near, &it.far, &it.wall]);
         self.wells.fill(rows, [&withdrawals.rate]);
         self.stores.set_ends(rows);
+    }
+
+    /// A row's `b` and its records.
+    pub fn terms(&self, row: usize) -> (f64, Vec<Term>) {
+        let terms = (self.leaks.of(row).map(Term::Leak))
+            .chain(self.boundaries.of(row).map(Term::Boundary))
+            .chain(self.ramps.of(row).map(Term::Ramp))
+            .chain(self.supports.of(row).map(Term::Support))
+            .chain(self.fixed_faces.of(row).map(Term::FixedFace))
+            .chain(self.wells.of(row).map(Term::Well))
+            .chain(self.stores.of(row).map(Term::Store));
+        (self.b[row], terms.collect())
+    }
+
+    /// From the [terms](Self::terms) of the `solved` among so many `rows`.
+    pub fn of_terms<'a>(solved: impl Iterator<Item = (f64, &'a [Term])>, rows: usize, is_upstream: bool) -> Self {
+        let mut all = Self { b: vec![0.0; rows], is_upstream, ..Self::default() };
+        for (row, (b, terms)) in (1..).zip(solved) {
+            all.b[row as usize] = b;
+            for &term in terms {
+                match term {
+                    Term::Leak(fields) => all.leaks.push(row, rows, fields),
+                    Term::Boundary(fields) => all.boundaries.push(row, rows, fields),
+                    Term::Ramp(fields) => all.ramps.push(row, rows, fields),
+                    Term::Support(fields) => all.supports.push(row, rows, fields),
+                    Term::FixedFace(fields) => all.fixed_faces.push(row, rows, fields),
+                    Term::Well(fields) => all.wells.push(row, rows, fields),
+                    Term::Store(fields) => all.stores.push(row, rows, fields),
+                }
+            }
+        }
+        all
     }
 
     /// The row and the rate of each.
