@@ -55,7 +55,10 @@ impl Assembly {
             blocking(move || Ok(Window::read(&this.aquifer, &this.layout, block)?.stored(&this.marks)?)).await?;
         self.loose_pieces.lock().expect("no panic holds it").insert(block, loose_pieces);
         let intake = Arc::new(intake);
-        self.intakes.lock().expect("no panic holds it").insert(block, intake.clone());
+        // That of a time step is large, and serves no step whose boundaries or length differ.
+        if origin(&self.layout)?.step.is_none() {
+            self.intakes.lock().expect("no panic holds it").insert(block, intake.clone());
+        }
         let Some((past, _)) = &self.past else { return Ok([rows, rhs]) };
         let this = self.clone();
         let outline = blocking(move || Ok(this.aquifer.outline(&this.layout, block)?)).await?;

@@ -49,7 +49,8 @@ impl Client {
             Ok::<_, Error>((asked.window, postcard::from_bytes::<Vec<Count>>(&bytes).map_err(Error::unavailable)?))
         };
         let counts = Vec::from_iter(census.windows().into_iter().enumerate().map(count));
-        let mut counts = stream::iter(counts).buffer_unordered(MOST_WINDOWS_AT_ONCE.min(2 * workers.len()));
+        let threads = workers.iter().map(|worker| worker.threads as usize + 1).sum();
+        let mut counts = stream::iter(counts).buffer_unordered(MOST_WINDOWS_AT_ONCE.min(threads));
         while let Some((window, counts)) = counts.try_next().await? {
             census.enter(&window, &counts)?;
         }

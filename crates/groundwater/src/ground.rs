@@ -92,9 +92,10 @@ impl Cell {
     }
 
     /// The conductance of its [support](crate::terms::Term::Support), and the highest level that this may have.
+    #[inline]
     pub fn support(&self, formulation: Formulation) -> (f64, f64) {
-        let slack = if formulation == Formulation::Newton { 0.0 } else { SLACK };
-        (LEAST_WET * self.k[0].min(self.k[1]) * self.thickness(), self.bottom - slack * self.thickness())
+        let conductance = LEAST_WET * self.k[0].min(self.k[1]) * self.thickness();
+        (conductance, highest_support(self.bottom, self.thickness(), formulation))
     }
 
     /// A dry cell comes to rest at its bottom, give or take what the tolerance allows.
@@ -108,6 +109,11 @@ impl Cell {
             thickness: self.thickness(),
         }
     }
+}
+
+#[inline]
+pub(crate) fn highest_support(bottom: f64, thickness: f64, formulation: Formulation) -> f64 {
+    bottom - if formulation == Formulation::Newton { 0.0 } else { SLACK } * thickness
 }
 
 impl Face {

@@ -85,6 +85,7 @@ impl Reservoir {
 }
 
 impl Stress {
+    #[inline]
     pub fn exchange(&self) -> Exchange {
         match self {
             Self::Recharge { .. } => Exchange::Recharge,
@@ -98,6 +99,7 @@ impl Stress {
     }
 
     /// The lowest level to which it could draw a dry cell's head, or +∞. Wells fail before that.
+    #[inline]
     pub fn draws_down_to(&self) -> f64 {
         match *self {
             Self::River { conductance: 0.0, .. }

@@ -2,7 +2,7 @@
 
 use freewheel_model::{BlockId, Census, Count, Layout, Outline, Result, Tile, TilePoints};
 
-use crate::{Aquifer, invalid, store::Field};
+use crate::{Aquifer, invalid, store::Compact};
 
 impl Aquifer {
     /// Takes the whole census on this machine.
@@ -32,13 +32,18 @@ impl Aquifer {
         self.check_room_for(&window).map(|()| window)
     }
 
-    pub(crate) fn mask(&self, window: &Tile) -> Result<Field<4>> {
-        Ok(self.field("active", window, 0)?.unwrap_or(Field::constant(1.0)))
+    pub(crate) fn mask(&self, window: &Tile) -> Result<Compact<4>> {
+        Ok(self.field("active", window, 0)?.unwrap_or(Compact::constant(1.0)))
     }
 }
 
 /// A block's points, given the variable `active` over its window.
-pub(crate) fn points<'a>(layout: &'a Layout, block: BlockId, mask: &Field<4>, window: &Tile) -> Result<TilePoints<'a>> {
+pub(crate) fn points<'a>(
+    layout: &'a Layout,
+    block: BlockId,
+    mask: &Compact<4>,
+    window: &Tile,
+) -> Result<TilePoints<'a>> {
     let points = TilePoints::of_active(layout, block, is_active(mask, window));
     if points.own_rows() != layout.block(block).rows as usize {
         return Err(invalid!("the model's active cells have changed since it was cut, or this copy of it is stale"));
@@ -46,7 +51,7 @@ pub(crate) fn points<'a>(layout: &'a Layout, block: BlockId, mask: &Field<4>, wi
     Ok(points)
 }
 
-fn is_active(mask: &Field<4>, window: &Tile) -> impl Fn(u32, u32, u32) -> bool {
+fn is_active(mask: &Compact<4>, window: &Tile) -> impl Fn(u32, u32, u32) -> bool {
     let (north, west) = (window.rows.start, window.columns.start);
     move |row, column, layer| mask.at([(row - north) as usize, (column - west) as usize, layer as usize, 0]) > 0.0
 }

@@ -12,7 +12,7 @@ use freewheel_model::{
 
 use crate::{
     Aquifer, invalid,
-    store::{Field, Store, wide},
+    store::{Compact, Store, wide},
     window::Cell,
 };
 
@@ -87,10 +87,10 @@ impl Kind {
         layers: Range<u32>,
         step: u32,
         system: u16,
-    ) -> Result<Field<5>> {
+    ) -> Result<Compact<5>> {
         let [y, x, layer, time] = [&window.rows, &window.columns, &layers, &(step..step + 1)].map(wide);
         let system = (self.dimension, u64::from(system)..u64::from(system) + 1);
-        store.require(name)?.read([("y", y), ("x", x), ("layer", layer), ("time", time), system])
+        store.require(name)?.read_compact([("y", y), ("x", x), ("layer", layer), ("time", time), system])
     }
 
     fn names(&self, store: &Store) -> Result<Vec<String>> {
@@ -146,14 +146,15 @@ impl Aquifer {
 }
 
 impl Boundaries {
-    pub fn read(aquifer: &Aquifer, window: &Tile, step: u32) -> Result<Self> {
+    /// Only those of the exchanges that are wanted.
+    pub fn read(aquifer: &Aquifer, window: &Tile, step: u32, is_wanted: impl Fn(Exchange) -> bool) -> Result<Self> {
         let (store, layers) = (&aquifer.store, aquifer.layers.len());
         let (firsts, nexts, owners, systems) = Default::default();
         let mut all = Self { window: window.clone(), firsts, nexts, owners, systems };
         let (shape @ [rows, columns, ..], mut cells) =
             ([window.rows.len(), window.columns.len(), layers, 1, 1], Vec::new());
         // Backwards, since each entry goes before the others of its cell.
-        for kind in KINDS.iter().rev().filter(|kind| aquifer.has(kind.variables[0])) {
+        for kind in KINDS.iter().rev().filter(|kind| aquifer.has(kind.variables[0]) && is_wanted(kind.exchange)) {
             for system in (0..kind.count(store)?.unwrap_or(1)).rev() {
                 let read = |name, layers| kind.read(store, name, window, layers, step, system);
                 let (first, mut levels, mut values) = (all.nexts.len(), Vec::new(), <[Packed; 3]>::default());

@@ -20,6 +20,8 @@ use crate::{folder::Folder, memory};
 const KEPT_BYTES: usize = 16 << 20;
 /// Smaller chunks waste little anyway.
 const MOST_KEPT: usize = 64;
+/// A larger chunk that lies wholly within one window is seldom wanted again.
+const SMALL_BYTES: usize = 32 << 10;
 const BYTES_PER_LISTED_CHUNK: u64 = 96;
 
 type Outcome<T> = Result<T, Box<dyn Error>>;
@@ -52,7 +54,7 @@ impl RecentChunks {
                 // Such as a shard, of which only the parts that are needed are decoded.
                 (Arc::new(array.retrieve_array_subset_opt::<ArrayBytes>(&part, &options)?), &part)
             } else {
-                (self.chunk(array, &indices, &options)?, &whole)
+                (self.chunk(array, &indices, part != whole, &options)?, &whole)
             };
             let ArrayBytes::Fixed(bytes) = &*bytes else { return Err("its elements vary in size".into()) };
             for_each_run(&part, [held, window], |[from, to], length| take(to, &bytes[from * size..][..length * size]));
@@ -64,6 +66,7 @@ impl RecentChunks {
         &self,
         array: &Array<Folder>,
         indices: &[u64],
+        is_shared: bool,
         options: &CodecOptions,
     ) -> Outcome<Arc<ArrayBytes<'static>>> {
         let turn = indices.iter().fold(0_u64, |turn, &index| turn.wrapping_mul(7).wrapping_add(index));
@@ -71,8 +74,12 @@ impl RecentChunks {
         if let Some(chunk) = self.find(indices) {
             return Ok(chunk);
         }
-        Ok(match array.retrieve_chunk_opt(indices, options)? {
-            chunk if is_mostly(&chunk, array.fill_value().as_ne_bytes()) => Arc::new(chunk),
+        Ok(match array.retrieve_chunk_opt::<ArrayBytes>(indices, options)? {
+            chunk
+                if !is_shared && chunk.size() > SMALL_BYTES || is_mostly(&chunk, array.fill_value().as_ne_bytes()) =>
+            {
+                Arc::new(chunk)
+            }
             chunk => self.keep(indices, chunk),
         })
     }

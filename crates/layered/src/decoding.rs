@@ -189,6 +189,11 @@ impl Decoding {
         })
     }
 
+    /// Whether single precision holds whatever it gives.
+    pub fn fits_singles(&self) -> bool {
+        self.packing.is_none() && self.element.size() <= if self.element.is_float() { 4 } else { 2 }
+    }
+
     /// Turns stored numbers into what they stand for, with NaN for those that are missing.
     pub fn apply(&self, values: &mut [f64]) -> Result<()> {
         if let Some([scale, offset]) = self.unpacked_by {

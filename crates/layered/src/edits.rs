@@ -41,7 +41,8 @@ impl Intake {
             taps.entry(tap.point).or_default().push(at);
         }
         for ((point, &id), b) in (0..).zip(ids).zip(&mut rhs) {
-            let rest = rests.next_if(|&&(at, _)| at == point).map_or(0.0, |&(_, rest)| rest);
+            let of_storage = self.rest_of_storage.get(point as usize).map_or(0.0, |rest| rest + 0.0);
+            let rest = rests.next_if(|&&(at, _)| at == point).map_or(of_storage, |&(_, rest)| rest);
             let rest = if holds_past_water { *b } else { rest };
             let own_pumps = std::iter::from_fn(|| given_pumps.next_if(|&(at, ..)| at == point));
             let (role, given) = (self.role(grid.cell(id).into()), *b - rest);

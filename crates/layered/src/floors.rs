@@ -2,13 +2,13 @@
 
 use freewheel_model::Result;
 
-use crate::{Aquifer, store::Field};
+use crate::{Aquifer, store::Compact};
 
 impl Aquifer {
     /// By row, column and layer, the head below which each cell is dry: NaN if it is inactive, and -∞ if it is confined.
     pub fn floors(&self) -> Result<Vec<f64>> {
         let whole = self.grid().whole();
-        let read = |name| self.field(name, &whole, 0).map(|field| field.unwrap_or(Field::constant(f64::NAN)));
+        let read = |name| self.field(name, &whole, 0).map(|field| field.unwrap_or(Compact::constant(f64::NAN)));
         let (active, convertible, bottom) = (self.mask(&whole)?, read("convertible")?, read("bottom")?);
         let layers = 0..self.layers.len();
         let cells =

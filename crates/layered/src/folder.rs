@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Mutex,
+    sync::{Arc, Mutex},
 };
 
 use freewheel_model::{Error, Hash, Result};
@@ -17,7 +17,7 @@ pub(crate) struct Folder {
     pub location: Location,
     pub variables: BTreeSet<String>,
     /// By variable. Empty if the store is not sealed.
-    pub seals: BTreeMap<String, Seal>,
+    pub seals: BTreeMap<String, Arc<Seal>>,
     /// The variables that it declares, if it is a partial copy.
     pub declared: Option<BTreeSet<String>>,
     /// By variable and file, where there is no seal: the hash of each that was read whole, or `None` if it was absent.

@@ -8,12 +8,12 @@ use freewheel_model::{
     },
 };
 
-use crate::{Aquifer, boundaries::Boundaries, store::Field};
+use crate::{Aquifer, boundaries::Boundaries, levels::Levels, store::Compact, variables::exchange_of};
 
 pub(crate) struct Ground<'a> {
     aquifer: &'a Aquifer,
     tile: Tile,
-    pub active: Field<4>,
+    pub active: Compact<4>,
     fields: Fields,
     boundaries: Boundaries,
     /// It is infinite in a steady step.
@@ -24,11 +24,11 @@ pub(crate) struct Ground<'a> {
 macro_rules! fields {
     ($($name:ident),+ $(,)?) => {
         struct Fields {
-            $($name: Option<Field<4>>),+
+            $($name: Option<Compact<4>>),+
         }
 
         impl Fields {
-            fn read(read: impl Fn(&str) -> Result<Option<Field<4>>>) -> Result<Self> {
+            fn read(read: impl Fn(&str) -> Result<Option<Compact<4>>>) -> Result<Self> {
                 Ok(Self { $($name: read(stringify!($name))?),+ })
             }
         }
@@ -47,13 +47,28 @@ impl<'a> Ground<'a> {
         let duration = aquifer.duration(layout.origin.as_ref().and_then(|origin| origin.step))?;
         let duration = duration.map(|length| if aquifer.is_transient(step) { length } else { f64::INFINITY });
         let active = aquifer.mask(tile)?;
-        let fields = Fields::read(|name| aquifer.field(name, tile, step.unwrap_or(0)))?;
-        let boundaries = Boundaries::read(aquifer, tile, step.unwrap_or(0))?;
+        let fields = Fields::read(|name| Ok(aquifer.field(name, tile, step.unwrap_or(0))?.map(Compact::shrunk)))?;
+        let boundaries = Boundaries::read(aquifer, tile, step.unwrap_or(0), |_| true)?;
         Ok(Self { aquifer, tile: tile.clone(), active, fields, boundaries, duration })
     }
 
-    pub fn has_initial_heads(&self) -> bool {
-        self.fields.initial_head.is_some()
+    /// With nothing but the stresses of these exchanges, from which a tile is [relisted](freewheel_groundwater::Tile::relisted).
+    pub fn of_exchanges(aquifer: &'a Aquifer, tile: &Tile, step: u32, exchanges: &[Exchange]) -> Result<Self> {
+        let is_wanted = |name: &str| exchange_of(name).is_some_and(|it| exchanges.contains(&it));
+        let fields = Fields::read(|name| if is_wanted(name) { aquifer.field(name, tile, step) } else { Ok(None) })?;
+        let boundaries = Boundaries::read(aquifer, tile, step, |it| exchanges.contains(&it))?;
+        Ok(Self { aquifer, tile: tile.clone(), active: Compact::constant(1.0), fields, boundaries, duration: None })
+    }
+
+    pub fn into_levels(self, layout: &'a Layout) -> Levels<'a> {
+        let Self { aquifer, tile: window, fields: Fields { initial_head, top, bottom, .. }, .. } = self;
+        Levels {
+            aquifer,
+            layout,
+            window,
+            fields: [initial_head, top, bottom].map(Into::into),
+            flaw: Default::default(),
+        }
     }
 
     #[inline(always)]
@@ -63,18 +78,13 @@ impl<'a> Ground<'a> {
 
     /// NaN if the model lacks the variable.
     #[inline(always)]
-    fn at(&self, field: &Option<Field<4>>, at: At) -> f64 {
+    fn at(&self, field: &Option<Compact<4>>, at: At) -> f64 {
         field.as_ref().map_or(f64::NAN, |field| field.at(self.index(at)))
     }
 
     #[inline(always)]
-    pub fn top(&self, at @ [row, column, layer]: At) -> f64 {
+    fn top(&self, at @ [row, column, layer]: At) -> f64 {
         if layer == 0 { self.at(&self.fields.top, at) } else { self.at(&self.fields.bottom, [row, column, layer - 1]) }
-    }
-
-    /// Of a convertible cell.
-    pub fn dry_level(&self, at: At) -> Option<f64> {
-        (self.at(&self.fields.convertible, at) > 0.0).then(|| self.at(&self.fields.bottom, at))
     }
 }
 

@@ -44,6 +44,9 @@ pub struct Intake {
     /// The point of the highest active cell under each place of `tile`. An annex has none.
     #[serde(skip)]
     first_points: Vec<u32>,
+    /// By stored row, what storage adds to the right-hand side where `rest` has nothing. It is empty in a steady model and in an annex.
+    #[serde(skip)]
+    pub(crate) rest_of_storage: Vec<f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
@@ -96,6 +99,11 @@ impl Intake {
     }
 
     pub fn of_tile(patch: &Patch) -> Option<Self> {
+        Self::for_forcings(patch).map(|it| Self { reservoirs: Reservoirs::of_tile(patch).unwrap_or_default(), ..it })
+    }
+
+    /// Without the reservoirs, which only budgets and the water of earlier heads need.
+    pub(crate) fn for_forcings(patch: &Patch) -> Option<Self> {
         let (tile, _) = patch.stored_tile()?;
         let (x, mut fixed) = (&*tile.columns.x, Vec::new());
         let around = Tile { rows: tile.columns.rows(), columns: *x.iter().min()?..x.iter().max()? + 1 };
@@ -123,11 +131,14 @@ impl Intake {
             );
         }
         rest.extend(tile.leaks.iter().map(|leak| (tile.point(leak.cell as usize), leak.conductance * leak.stage)));
+        let mut rest_of_storage = Vec::new();
         if let Some(stores) = &tile.storage {
             let (elastic, datum) = (&*stores.elastic, &*stores.datum);
+            // To add this zero changes no bit.
+            rest_of_storage.resize(patch.stored_rows(), -0.0);
             tile.for_each_point(|cell, point| match tile.role(cell) {
-                tile::Role::Confined => rest.push((point as u32, -(elastic[cell] * datum[cell]))),
-                tile::Role::Convertible => rest.push((point as u32, -datum[cell])),
+                tile::Role::Confined => rest_of_storage[point] = -(elastic[cell] * datum[cell]),
+                tile::Role::Convertible => rest_of_storage[point] = -datum[cell],
                 _ => {}
             });
         }
@@ -135,7 +146,7 @@ impl Intake {
         rest.dedup_by(|next, sum| (next.0 == sum.0).then(|| sum.1 += next.1).is_some());
         fixed.sort_unstable();
         Some(Self {
-            reservoirs: Reservoirs::of_tile(patch).unwrap_or_default(),
+            reservoirs: Reservoirs::default(),
             tile: around,
             layers: tile.layers as u32,
             roles,
@@ -147,6 +158,7 @@ impl Intake {
             outlets: Outlets::default(),
             is_of_tile: true,
             first_points,
+            rest_of_storage,
         })
     }
 
@@ -247,6 +259,7 @@ impl Intake {
         for &(point, rest) in &self.rest {
             *rhs.get_mut(point as usize).ok_or_else(misfit)? += rest;
         }
+        rhs.iter_mut().zip(&self.rest_of_storage).for_each(|(b, rest)| *b += rest);
         pumps.sort_by_key(|pump| pump.0);
         let given =
             [Exchange::Recharge, Exchange::Wells].into_iter().zip(given).filter_map(|(name, it)| Some((name, it?)));

@@ -11,11 +11,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     FileList, invalid,
-    location::Location,
+    location::{Location, side_by_side},
     partial,
-    seal::{SEAL_FILE, Seal, files_of, hash_of_listed, hash_of_variable, hash_without_strays, is_stray},
+    seal::{SEAL_FILE, files_of, hash_of_listed, hash_of_variable, hash_without_strays, is_stray},
     store::{Store, wide},
 };
+
+/// A load waits for this, and a disk or an object store gives more to several readers.
+const THREADS: usize = 8;
+const FILES_FOR_A_THREAD: usize = 64;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Inventory {
@@ -92,10 +96,10 @@ impl Inventory {
             let (name, location) = (&variable.name, &store.folder.location);
             let seal = store.folder.seals.get(name);
             let mut hashes = BTreeMap::from([(SEAL_FILE.to_owned(), seal.map(|seal| seal.hash))]);
-            inventory.aliases.extend(seal.map(|seal| (name.clone(), seal.hash_without_strays())));
+            inventory.aliases.extend(seal.map(|seal| (name.clone(), seal.hash_without_strays)));
             if seal.is_none() || seals != Seals::Trusted {
                 let listed = files_of(location, name)?;
-                let sealed = seal.filter(|_| seals == Seals::Checked).map(Seal::files);
+                let sealed = seal.filter(|_| seals == Seals::Checked).map(|seal| seal.files());
                 let mut files = listed.clone();
                 // What is no chunk, such as a backup, is never read. Descriptions were checked on opening.
                 if let Some(sealed) = &sealed {
@@ -120,8 +124,11 @@ impl Inventory {
                     let [a, b, c, d, ..] = Hash::of(format!("{name}/{file}").as_bytes()).0;
                     u32::from_le_bytes([a, b, c, d]).checked_rem(parts) == Some(part)
                 };
-                for file in files.into_iter().filter(is_mine) {
-                    let hash = hash_of_listed(location, name, &file, &listed)?;
+                let files = Vec::from_iter(files.into_iter().filter(is_mine));
+                let threads = THREADS.min(1 + files.len() / FILES_FOR_A_THREAD);
+                let found = side_by_side(&files, threads, |file| hash_of_listed(location, name, file, &listed));
+                for (file, hash) in files.into_iter().zip(found) {
+                    let hash = hash?;
                     match seal.filter(|_| seals == Seals::Checked) {
                         Some(seal) if hash.is_none() && inventory.is_partial && seal.has(&file) => {
                             return Err(partial::is_needed(name, &file));

@@ -40,6 +40,7 @@ mod history;
 mod inputs;
 mod intake;
 mod inventory;
+mod levels;
 mod location;
 mod map_origin;
 mod measure;

@@ -36,7 +36,7 @@ impl Reading {
         let (folder, mut files) = (&store.folder, store.folder.files_read()?);
         let names = store.variables().map(|variable| variable.name.clone()).filter(|name| matters(name));
         let variables = names.map(|name| match folder.seals.get(&name) {
-            Some(seal) => (name, Seen::Sealed([seal.hash, seal.hash_without_strays()])),
+            Some(seal) => (name, Seen::Sealed([seal.hash, seal.hash_without_strays])),
             None => (name.clone(), Seen::Files(files.remove(&name).unwrap_or_default())),
         });
         Ok(Self { store: folder.location.name.clone(), variables: variables.collect(), is_of_a_part: false })

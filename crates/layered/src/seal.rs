@@ -8,7 +8,10 @@
 //! So a store with only some of its seals is refused. To seal one in a single step, every variable first gets a provisional
 //! seal. These count for nothing until the first of them is replaced by a final one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::{Arc, Mutex},
+};
 
 use freewheel_model::{Hash, Result};
 use serde::{Deserialize, Serialize};
@@ -20,6 +23,7 @@ use crate::{
     folder::{Folder, variables_at},
     invalid,
     location::Location,
+    memory::memory_limit,
     partial::{self, EARLIER_LIST},
     projection,
     store::Store,
@@ -44,7 +48,17 @@ pub(crate) struct Seal {
     /// Of the whole variable.
     #[serde(skip)]
     pub hash: Hash,
+    /// That by which the variable was known before it was sealed.
+    #[serde(skip)]
+    pub hash_without_strays: Hash,
 }
+
+/// The seals that were read last, by the hashes of their bytes, with the newest at the front. Those of a billion cells take half a
+/// second to parse, and a store is opened for each window of its census and for each time step.
+static RECENT: Mutex<VecDeque<(Hash, Arc<Seal>)>> = Mutex::new(VecDeque::new());
+/// A model has at most some thirty variables.
+const MOST_RECENT: usize = 96;
+const BYTES_PER_FILE: u64 = 128;
 
 /// What a store's seals cover.
 #[derive(Clone, Debug, Serialize)]
@@ -123,7 +137,7 @@ fn meaningful(attributes: &Map<String, Value>) -> BTreeMap<String, Hash> {
 fn filled(store: &Store) -> Result<Vec<Filled>> {
     let mut all = Vec::new();
     for variable in store.variables() {
-        let held = store.folder.seals.get(&variable.name).map(Seal::files).unwrap_or_default();
+        let held = store.folder.seals.get(&variable.name).map(|seal| seal.files()).unwrap_or_default();
         let absent_chunks = variable.absent_from(&held)?.count();
         if absent_chunks > 0 {
             let is_constant = absent_chunks == variable.chunks(&[])?.count();
@@ -171,6 +185,7 @@ impl Seal {
             store: None,
             is_provisional: false,
             hash: Hash::default(),
+            hash_without_strays: Hash::default(),
         }
     }
 
@@ -178,15 +193,31 @@ impl Seal {
         serde_json::to_vec(self).expect("its keys are strings")
     }
 
-    pub fn read(location: &Location, variable: &str) -> Result<Option<Self>> {
+    pub fn read(location: &Location, variable: &str) -> Result<Option<Arc<Self>>> {
         let Some(bytes) = location.read(&format!("{variable}/{SEAL_FILE}"))? else { return Ok(None) };
+        let (key, recent) = (Hash::of(&bytes), || RECENT.lock().expect("no holder panics"));
+        let known = recent().iter().find(|(its, _)| *its == key).map(|(_, seal)| seal.clone());
+        let seal = known.map_or_else(|| Self::parse(variable, &bytes).map(Arc::new), Ok)?;
+        let (mut recent, mut room) = (recent(), Some(memory_limit() / 256 / BYTES_PER_FILE));
+        recent.retain(|(its, _)| *its != key);
+        recent.push_front((key, seal.clone()));
+        recent.truncate(MOST_RECENT);
+        recent.retain(|(_, seal)| {
+            room = room.and_then(|room| room.checked_sub(seal.files.len() as u64));
+            room.is_some()
+        });
+        Ok(Some(seal))
+    }
+
+    fn parse(variable: &str, bytes: &[u8]) -> Result<Self> {
         let seal: Self =
-            serde_json::from_slice(&bytes).map_err(|why| invalid!("the seal of {variable} is damaged: {why}"))?;
-        Ok(Some(Self { hash: hash_of_variable(&seal.files), ..seal }))
+            serde_json::from_slice(bytes).map_err(|why| invalid!("the seal of {variable} is damaged: {why}"))?;
+        let (hash, has_strays) = (hash_of_variable(&seal.files), seal.files.keys().any(|file| is_stray(file)));
+        Ok(Self { hash, hash_without_strays: if has_strays { hash_without_strays(&seal.files) } else { hash }, ..seal })
     }
 
     /// Those that these variables have, unless all are provisional.
-    pub fn of_all(location: &Location, variables: &BTreeSet<String>) -> Result<BTreeMap<String, Self>> {
+    pub fn of_all(location: &Location, variables: &BTreeSet<String>) -> Result<BTreeMap<String, Arc<Self>>> {
         let mut seals = BTreeMap::new();
         for (variable, found) in location.for_each(variables, |variable| Self::read(location, variable)) {
             seals.extend(found?.map(|seal| (variable, seal)));
@@ -195,7 +226,7 @@ impl Seal {
     }
 
     /// A store must have a seal for every variable, or none at all, and all must be of one version of it.
-    pub fn check_variables(seals: &BTreeMap<String, Self>, variables: &BTreeSet<String>) -> Result<()> {
+    pub fn check_variables(seals: &BTreeMap<String, Arc<Self>>, variables: &BTreeSet<String>) -> Result<()> {
         for seal in seals.values() {
             if let Some(lost) = seal.variables.difference(variables).next() {
                 return Err(invalid!("the store has lost the variable {lost} since it was sealed; {ADVICE}"));
@@ -215,7 +246,7 @@ impl Seal {
     }
 
     /// `attributes` are the store's own.
-    pub fn check_attributes(seals: &BTreeMap<String, Self>, attributes: &Map<String, Value>) -> Result<()> {
+    pub fn check_attributes(seals: &BTreeMap<String, Arc<Self>>, attributes: &Map<String, Value>) -> Result<()> {
         let found = meaningful(attributes);
         for sealed in seals.values().filter_map(|seal| seal.attributes.as_ref()) {
             if let Some(key) = sealed.keys().chain(found.keys()).find(|&key| sealed.get(key) != found.get(key)) {
@@ -223,11 +254,6 @@ impl Seal {
             }
         }
         Ok(())
-    }
-
-    /// The hash by which the variable was known before it was sealed.
-    pub fn hash_without_strays(&self) -> Hash {
-        hash_without_strays(&self.files)
     }
 
     pub fn lists(&self, variable: &str) -> bool {

@@ -1,5 +1,7 @@
 //! A Zarr store, of version 2 or 3, under xarray's conventions for dimensions and coordinates.
 
+mod compact;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
@@ -10,6 +12,7 @@ use std::{
     },
 };
 
+pub(crate) use compact::Compact;
 use freewheel_model::Result;
 use serde_json::{Map, Value};
 use zarrs::{
@@ -78,8 +81,8 @@ pub(crate) struct Variable {
 
 /// Some of a variable's values. It is constant along any axis that it does not have.
 #[derive(Clone)]
-pub(crate) struct Field<const N: usize> {
-    values: Vec<f64>,
+pub(crate) struct Field<const N: usize, T = f64> {
+    values: Vec<T>,
     strides: [usize; N],
 }
 
@@ -420,6 +423,21 @@ impl Variable {
 
     /// The same, without a job's changes.
     pub fn read_unchanged<const N: usize>(&self, axes: &[(&str, Range<u64>); N]) -> Result<Field<N>> {
+        let (window, strides) = self.locate(axes)?;
+        let mut field = Field { values: self.numbers(&window)?, strides };
+        for (axis, (name, range)) in axes.iter().enumerate() {
+            let order = self.order(name);
+            if order.is_other() && range.end - range.start > 1 && !field.values.is_empty() {
+                let Range { start, end } = order.hull(range.clone());
+                let places = Vec::from_iter(range.clone().map(|at| (order.place(at) - start) as usize));
+                field = field.pick(axis, (end - start) as usize, &places);
+            }
+        }
+        Ok(field)
+    }
+
+    /// The part of its array that holds these ranges, and the stride there along each.
+    fn locate<const N: usize>(&self, axes: &[(&str, Range<u64>); N]) -> Result<(ArraySubset, [usize; N])> {
         self.check_axes(&axes.each_ref().map(|(name, _)| *name))?;
         let (mut ranges, mut strides, mut stride) = (Vec::new(), [0; N], 1_usize);
         for ((dimension, length), order) in self.lengths().zip(&self.orders).rev() {
@@ -437,17 +455,7 @@ impl Variable {
         if self.chunk_values() > MOST_VALUES {
             return Err(invalid!("{} has too many values to read at once; use smaller chunks", self.name));
         }
-        let values = self.numbers(&ArraySubset::new_with_ranges(&ranges))?;
-        let mut field = Field { values, strides };
-        for (axis, (name, range)) in axes.iter().enumerate() {
-            let order = self.order(name);
-            if order.is_other() && range.end - range.start > 1 && !field.values.is_empty() {
-                let Range { start, end } = order.hull(range.clone());
-                let places = Vec::from_iter(range.clone().map(|at| (order.place(at) - start) as usize));
-                field = field.pick(axis, (end - start) as usize, &places);
-            }
-        }
-        Ok(field)
+        Ok((ArraySubset::new_with_ranges(&ranges), strides))
     }
 
     /// All of a variable that varies along one dimension at most.
@@ -495,11 +503,30 @@ impl Variable {
         if let Some(formula) = self.attribute(formula::ATTRIBUTE).and_then(Value::as_str) {
             return formula::values(self, formula, window);
         }
-        let (decoding, mut values) = (self.decoding()?, vec![0.0; window.num_elements_usize()]);
-        let take = &mut |at: usize, run: &[u8]| decoding.element.read(run, &mut values[at..]);
+        let mut values = vec![0.0; window.num_elements_usize()];
+        self.decode(window, |at, run| values[at..][..run.len()].copy_from_slice(run)).map(|()| values)
+    }
+
+    /// Hands over what a window's numbers stand for, in runs that stay in the cache, each with its place in the window.
+    fn decode(&self, window: &ArraySubset, mut put: impl FnMut(usize, &[f64])) -> Result<()> {
+        const RUN: usize = 1024;
+        let (decoding, mut room, mut flaw) = (self.decoding()?, [0.0; RUN], None);
+        let size = decoding.element.size();
+        let take = &mut |first: usize, bytes: &[u8]| {
+            for (at, bytes) in (first..).step_by(RUN).zip(bytes.chunks(RUN * size)) {
+                let run = &mut room[..bytes.len() / size];
+                decoding.element.read(bytes, run);
+                if decoding.loses_zeros && run.contains(&0.0) {
+                    self.has_lost_zeros.store(true, Relaxed);
+                }
+                if flaw.is_none() {
+                    flaw = decoding.apply(run).err();
+                }
+                put(at, run);
+            }
+        };
         self.recent.read(&self.array, window, take).map_err(|why| invalid!("cannot read {}: {why}", self.name))?;
-        self.has_lost_zeros.fetch_or(decoding.loses_zeros && values.contains(&0.0), Relaxed);
-        decoding.apply(&mut values).map(|()| values)
+        flaw.map_or(Ok(()), Err)
     }
 
     fn decoding(&self) -> Result<Decoding> {
@@ -597,7 +624,9 @@ impl<const N: usize> Field<N> {
         }
         is_same
     }
+}
 
+impl<const N: usize, T: Copy + Into<f64>> Field<N, T> {
     /// Visits each index within a shape whose value is not NaN.
     pub fn for_each_given(&self, shape: [usize; N], mut visit: impl FnMut([usize; N], f64)) {
         // Values that are consecutive are looked at together, and mostly passed over.
@@ -608,9 +637,15 @@ impl<const N: usize> Field<N> {
         for _ in 0..shape.iter().product::<usize>() / length {
             let first = index.iter().zip(&self.strides).map(|(index, stride)| index * stride).sum::<usize>();
             let run = &self.values[first..first + length];
-            if run.iter().fold(false, |any, value| any | !value.is_nan()) {
-                for (at, &value) in run.iter().enumerate().filter(|(_, value)| !value.is_nan()) {
-                    visit(std::array::from_fn(|axis| if Some(axis) == along { at } else { index[axis] }), value);
+            for (first, some) in (0..).step_by(32).zip(run.chunks(32)) {
+                let mut given = (0..).zip(some).fold(0, |bits, (at, &it)| bits | u32::from(!it.into().is_nan()) << at);
+                while given != 0 {
+                    let at = first + given.trailing_zeros() as usize;
+                    visit(
+                        std::array::from_fn(|axis| if Some(axis) == along { at } else { index[axis] }),
+                        run[at].into(),
+                    );
+                    given &= given - 1;
                 }
             }
             for &axis in &others {
@@ -625,6 +660,6 @@ impl<const N: usize> Field<N> {
 
     #[inline(always)]
     pub fn at(&self, index: [usize; N]) -> f64 {
-        self.values[index.iter().zip(&self.strides).map(|(index, stride)| index * stride).sum::<usize>()]
+        self.values[index.iter().zip(&self.strides).map(|(index, stride)| index * stride).sum::<usize>()].into()
     }
 }

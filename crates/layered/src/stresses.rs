@@ -3,19 +3,22 @@
 use std::collections::BTreeMap;
 
 use freewheel_model::{
-    BlockId, Forcing, Hash, Layout, Multiplier, Origin, Patch, Result, StatedUnits, Variation,
-    groundwater::{IslandMark, LoosePiece},
+    Forcing, Hash, Layout, Multiplier, Origin, Patch, Result, StatedUnits, Tile, Variation,
+    groundwater::{Exchange, IslandMark, LoosePiece},
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Aquifer, Change, Intake, Night, Reading, Window,
+    Aquifer, Change, Intake, Night, Reading, Seals, Window,
     aquifer::not_the_loaded,
     boundaries::KINDS,
-    fitting, invalid,
+    fitting,
+    ground::Ground,
+    invalid,
+    levels::Levels,
     results::Timetable,
     store::ALIASES,
-    variables::{OF_CELLS, is_boundary, is_of_the_aquifer, is_stress},
+    variables::{OF_CELLS, exchange_of, is_boundary, is_of_the_aquifer, is_stress},
     wells::Well,
 };
 
@@ -37,7 +40,11 @@ pub struct Stresses {
     pub(crate) store: Aquifer,
     pub(crate) step: u32,
     pub(crate) wells: Vec<Well>,
-    /// Whether more than the recharge, the wells and the length of the step may differ from the model's.
+    /// The variables of the aquifer that a night or a change has altered.
+    altered: Vec<String>,
+    /// Whether it is of another step than the model, and so may differ in any boundary that varies in time.
+    has_other_boundaries: bool,
+    /// Whether the stored rows are of no use to it.
     is_assembled: bool,
     is_own_step: bool,
     /// The properties that a night has in other files or another order than its model. Their values must be the same.
@@ -59,10 +66,9 @@ impl Stresses {
         if origin.is_fitted() && !(multipliers.is_empty() && changes.is_empty()) {
             return Err(Origin::misfit());
         }
-        let mut is_assembled = !(replaced.is_empty() && multipliers.is_empty())
-            || changes.iter().any(|change| !is_stress(&change.variable))
-            || forcing.is_none() && origin.step.is_some();
-        let mut doubted = Vec::new();
+        let mut is_assembled = !multipliers.is_empty() || forcing.is_none() && origin.step.is_some();
+        let changed = changes.iter().map(|change| &change.variable).filter(|name| !is_stress(name));
+        let (mut altered, mut doubted) = (Vec::from_iter(changed.cloned()), Vec::new());
         let (store, step) = match forcing {
             Some(Forcing::Stresses(path, _)) => {
                 let night = Aquifer::open_stresses(path, layout, origin, units)?;
@@ -71,8 +77,9 @@ impl Stresses {
                 let turned = turned.filter(|name| is_of_the_aquifer(name) && !replaced.contains(name));
                 let replaced = Vec::from_iter(replaced.iter().chain(turned).cloned());
                 doubted.extend(replaced.iter().filter(|name| !is_boundary(name)).cloned());
-                is_assembled |= !replaced.is_empty();
-                (Self::of_night(night, layout, origin, path, &replaced, is_assembled)?, None)
+                altered.extend(replaced.iter().filter(|name| is_boundary(name)).cloned());
+                let needs_aquifer = is_assembled || !(altered.is_empty() && doubted.is_empty());
+                (Self::of_night(night, layout, origin, path, &replaced, needs_aquifer)?, None)
             }
             &Some(Forcing::TimeStep(step)) => (Aquifer::reopen(origin)?, Some(step)),
             None => (Aquifer::reopen(origin)?, origin.step),
@@ -82,11 +89,12 @@ impl Stresses {
             let what = step.map_or("the store".into(), |step| format!("step {step}"));
             return Err(invalid!("{what} does not fit the model's rows; has its store changed since it was loaded?"));
         };
-        is_assembled |= step != origin.step && store.has_boundaries_in_time();
+        let has_other_boundaries = step != origin.step && store.boundaries_in_time().next().is_some();
         is_assembled |= store.is_transient(step) != store.is_transient(origin.step);
         let store = store.changed(layout, multipliers, changes, units)?;
         let (step, pace) = (step.unwrap_or(0), durations.map_or(1.0, |(stored, own)| stored / own));
-        Ok(Self { wells: store.wells(step)?, store, step, is_assembled, is_own_step: forcing.is_none(), doubted, pace })
+        let (wells, is_own_step) = (store.wells(step)?, forcing.is_none());
+        Ok(Self { wells, store, step, altered, has_other_boundaries, is_assembled, is_own_step, doubted, pace })
     }
 
     /// The night's store if that has all that will be read, and otherwise the model's with the night's variables.
@@ -96,7 +104,7 @@ impl Stresses {
         origin: &Origin,
         path: &str,
         replaced: &[String],
-        is_assembled: bool,
+        needs_aquifer: bool,
     ) -> Result<Aquifer> {
         if origin.is_fitted() && !night.has(Origin::FITTED) {
             return Err(Origin::misfit());
@@ -115,7 +123,7 @@ impl Stresses {
             return Err(invalid!(
                 "{path} has {name}, but the model is linear; load it with a {name}, which may be all NaN"
             ));
-        } else if !(is_assembled || keeps_sources) {
+        } else if !(needs_aquifer || keeps_sources) {
             return night.with_strata_of(origin);
         }
         let aquifer = night.over(origin, replaced, keeps_sources)?;
@@ -180,7 +188,12 @@ impl Stresses {
 
     /// If not, a block's [`Intake`] is all that its forcing is made from.
     pub fn may_vary_rows(&self) -> bool {
-        self.is_assembled || self.pace != 1.0
+        self.may_vary_aquifer() || self.pace != 1.0
+    }
+
+    /// Whether more than the recharge, the wells and the length of the step may differ from the model's.
+    fn may_vary_aquifer(&self) -> bool {
+        self.is_assembled || self.has_other_boundaries || !(self.altered.is_empty() && self.doubted.is_empty())
     }
 
     /// A block's forcing with its variation of the `stored` rows, the intake of the varied rows, and their loose pieces. `marks` are those of
@@ -191,21 +204,64 @@ impl Stresses {
         stored: &Patch,
         marks: &[IslandMark],
     ) -> Result<(Intake, Night, Vec<LoosePiece>)> {
-        let (block, step): (BlockId, _) =
-            (stored.block, layout.origin.as_ref().and_then(|it| it.step).map(|_| self.step));
-        self.doubted.iter().try_for_each(|name| self.store.check_repeats(name, layout, block))?;
-        let window = (self.is_assembled || stored.stored_tile().is_none())
-            .then(|| Window::of_step(&self.store, layout, block, step));
-        let window = window.transpose()?;
-        let mut wanted = window.as_ref().map_or_else(|| Ok(stored.clone()), Window::rows)?;
+        self.doubted.iter().try_for_each(|name| self.store.check_repeats(name, layout, stored.block))?;
+        let (mut wanted, mut levels) = self.rows(layout, stored)?;
         let quickened = wanted.quickened(self.pace);
-        let intake = Intake::of_tile(&quickened).expect("it is a tile");
-        let (mut night, mut loose_pieces) = (intake.night(layout, block, self)?, Vec::new());
-        if let Some(window) = window {
-            night = if self.is_own_step { window.after_initial_heads(&wanted, &intake, night) } else { night };
-            (wanted, loose_pieces) = window.marked(wanted.loaded_with(&night.pumps)?, &night, marks);
+        let intake = if self.is_own_step { Intake::of_tile(&quickened) } else { Intake::for_forcings(&quickened) };
+        let intake = intake.expect("it is a tile");
+        let (mut night, mut loose_pieces) = (intake.night(layout, stored.block, self)?, Vec::new());
+        if let Some(levels) = levels.as_mut().filter(|_| self.is_own_step) {
+            night = levels.after_initial_heads(&wanted, &intake, night)?;
+        }
+        if let Some(levels) = levels {
+            (wanted, loose_pieces) = levels.marked(wanted.loaded_with(&night.pumps)?, &night, marks)?;
         }
         night.variation = Variation::between(stored, &wanted, self.pace);
         Ok((intake, night, loose_pieces))
     }
+
+    /// The block's rows in a step as long as the model's, and their levels unless those must be the `stored` ones.
+    fn rows<'a>(&'a self, layout: &'a Layout, stored: &Patch) -> Result<(Patch, Option<Levels<'a>>)> {
+        let (aquifer, own_step) = (&self.store, layout.origin.as_ref().and_then(|origin| origin.step));
+        if let Some((tile, _)) = stored.stored_tile().filter(|_| !self.is_assembled) {
+            if !self.may_vary_aquifer() {
+                return Ok((stored.clone(), None));
+            }
+            let window = aquifer.window_of(layout, stored.block)?;
+            let levels = Levels { aquifer, layout, window, fields: Default::default(), flaw: Default::default() };
+            let relisted = match self.exchanges_in(&levels.window, own_step) {
+                Some(exchanges) if exchanges.is_empty() => Some((**tile).clone()),
+                Some(exchanges) => {
+                    let ground = Ground::of_exchanges(aquifer, &levels.window, self.step, &exchanges)?;
+                    tile.relisted(&ground, &exchanges, |cell| levels.initial_head(cell))
+                }
+                None => None,
+            };
+            if let Some(own) = relisted.filter(|it| layout.nonlinear.is_some() || it.roles == tile.roles) {
+                let levels = (!own.is_held_by_storage()).then_some(levels);
+                return Ok((stored.with_tile(own), levels));
+            }
+        }
+        let (rows, levels) = Window::of_step(aquifer, layout, stored.block, own_step.map(|_| self.step))?.rows()?;
+        Ok((rows, Some(levels)))
+    }
+
+    /// Those whose variables may differ within a window from what the model was stored with, unless anything else may too.
+    fn exchanges_in(&self, window: &Tile, own_step: Option<u32>) -> Option<Vec<Exchange>> {
+        let mut names = Vec::from_iter(&self.altered);
+        for (variable, own) in self.store.boundaries_in_time().filter_map(|it| Some((it, own_step?))) {
+            // A file that cannot be read is left for the reading of its values to report.
+            let files = |step, seals| variable.hash_of_step(window, step, seals).ok().flatten();
+            let [place, own_place] = [self.step, own].map(|step| variable.order("time").place(step.into()));
+            let has_own_files =
+                || files(own, Seals::Trusted).is_some_and(|it| files(self.step, Seals::Checked) == Some(it));
+            if place != own_place && !has_own_files() {
+                names.push(&variable.name);
+            }
+        }
+        names.into_iter().map(|name| exchange_of(name)).collect()
+    }
 }
+
+#[cfg(test)]
+mod tests;

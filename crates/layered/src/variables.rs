@@ -1,6 +1,6 @@
 //! The variables that a model may have, and the dimensions along which each may vary.
 
-use freewheel_model::{Origin, Result};
+use freewheel_model::{Origin, Result, groundwater::Exchange};
 
 use crate::{boundaries::KINDS, invalid, store::Store};
 
@@ -53,8 +53,13 @@ pub(crate) fn is_stress(name: &str) -> bool {
 
 /// Whether it is of a boundary, which a night may replace.
 pub(crate) fn is_boundary(name: &str) -> bool {
-    let is_of_a_system = KINDS.iter().any(|kind| kind.variables.contains(&name));
-    is_of_a_system || name == "fixed_head" || name.starts_with("evapotranspiration_") && is_known(name)
+    name == "fixed_head" || exchange_of(name).is_some()
+}
+
+/// That of a boundary which changes no face.
+pub(crate) fn exchange_of(name: &str) -> Option<Exchange> {
+    let of_a_system = KINDS.iter().find(|kind| kind.variables.contains(&name)).map(|kind| kind.exchange);
+    of_a_system.or((name.starts_with("evapotranspiration_") && is_known(name)).then_some(Exchange::Evapotranspiration))
 }
 
 /// Those that a job may [change](crate::Change). The others say which cells and wells there are, and what equations they have.

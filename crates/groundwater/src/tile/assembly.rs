@@ -14,7 +14,7 @@ use crate::{Cell, Exchange, Face, Flaw, Formulation, Packed, Stress, terms::Exte
 /// A row, an x and a layer of the whole grid.
 pub type At = [u32; 3];
 
-const NO_FLOOR: f64 = f64::NEG_INFINITY;
+pub(super) const NO_FLOOR: f64 = f64::NEG_INFINITY;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Presence {
@@ -417,25 +417,19 @@ impl<G: Ground> Draft<'_, G> {
             return;
         }
         bounds.lowest = lower(bounds.lowest, stress);
-        let mut bound = |conductance, stage, floor| {
-            bounds.add(Boundary { cell, conductance, stage, floor, exchange: exchange as u8, system });
-        };
         match stress {
-            Stress::River { stage, conductance, bottom } => bound(conductance, stage, bottom),
-            Stress::Drain { elevation, conductance } => bound(conductance, elevation, elevation),
-            Stress::GeneralHead { head, conductance } => bound(conductance, head, NO_FLOOR),
+            Stress::River { .. } | Stress::Drain { .. } | Stress::GeneralHead { .. } => {
+                bounds.add(Boundary::of(cell, stress, system).expect("it is a boundary"));
+            }
             Stress::Evapotranspiration { rate: 0.0, .. } => {}
             Stress::Evapotranspiration { .. } => {
                 let own = self.known(at);
-                let Stress::Evapotranspiration { rate, surface, depth } = stress.continuous(own.thickness()) else {
-                    return;
-                };
-                let rate = rate * own.area;
-                if !rate.is_finite() {
+                let Some(record) = Evapotranspiration::of(cell, stress, own.thickness(), own.area) else { return };
+                if !record.rate.is_finite() {
                     bounds.flaw.get_or_insert_with(|| exchange.overflow());
                 }
-                self.lists.evapotranspiration.push(Evapotranspiration { cell, rate, surface, depth });
-                (bounds.diagonal, bounds.has_terms) = (bounds.diagonal + rate / depth, true);
+                self.lists.evapotranspiration.push(record);
+                (bounds.diagonal, bounds.has_terms) = (bounds.diagonal + record.rate / record.depth, true);
             }
             Stress::Storage(storage) => {
                 let (reservoir, cells) = (storage.reservoir(&self.known(at)), self.roles.len());
@@ -484,7 +478,7 @@ impl<G: Ground> Draft<'_, G> {
     /// What holds the head of a convertible cell with nothing beneath it when it is dry, if nothing else does. A support that
     /// stood above an outlet of the cells that its top leads to would feed that outlet from nowhere.
     fn support(&self, at: At, index: usize, bounds: &Bounds) -> Option<Support> {
-        if bounds.boundaries.iter().any(|it| it.floor == NO_FLOOR && it.conductance != 0.0) {
+        if bounds.boundaries.iter().any(|it| it.holds()) {
             return None;
         }
         let (conductance, mut level) = self.known(at).support(self.formulation);
@@ -503,6 +497,35 @@ impl<G: Ground> Draft<'_, G> {
 #[inline(always)]
 fn lower(level: f64, stress: Stress) -> f64 {
     Some(stress.draws_down_to()).filter(|it| it.is_finite()).map_or(level, |it| it.min(level))
+}
+
+impl Boundary {
+    /// That of a river, a drain or a general head.
+    #[inline(always)]
+    pub(super) fn of(cell: u32, stress: Stress, system: u16) -> Option<Self> {
+        let [conductance, stage, floor] = match stress {
+            Stress::River { stage, conductance, bottom } => [conductance, stage, bottom],
+            Stress::Drain { elevation, conductance } => [conductance, elevation, elevation],
+            Stress::GeneralHead { head, conductance } => [conductance, head, NO_FLOOR],
+            _ => return None,
+        };
+        Some(Self { cell, conductance, stage, floor, exchange: stress.exchange() as u8, system })
+    }
+
+    /// Whether it holds its cell's head however low that falls.
+    #[inline(always)]
+    pub(super) fn holds(self) -> bool {
+        self.floor == NO_FLOOR && self.conductance != 0.0
+    }
+}
+
+impl Evapotranspiration {
+    /// `None` for any other stress.
+    #[inline(always)]
+    pub(super) fn of(cell: u32, stress: Stress, thickness: f64, area: f64) -> Option<Self> {
+        let Stress::Evapotranspiration { rate, surface, depth } = stress.continuous(thickness) else { return None };
+        Some(Self { cell, rate: rate * area, surface, depth })
+    }
 }
 
 impl Bounds {

@@ -19,6 +19,7 @@ mod flows;
 mod format;
 mod links;
 mod lists;
+mod relisting;
 mod rows;
 
 use std::ops::Range;

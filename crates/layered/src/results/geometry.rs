@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Aquifer, invalid, memory,
     seal::{files_of, hash_of_listed, hash_of_variable, hash_without_strays},
-    store::Field,
+    store::Compact,
 };
 
 const VARIABLES: [&str; 4] = ["top", "bottom", "active", "convertible"];
@@ -31,7 +31,7 @@ impl Geometry {
             return Err(invalid!("that window is not within the grid"));
         }
         memory::check_all("the grid's geometry", aquifer.cells_in(window).saturating_mul(48))?;
-        let read = |name| aquifer.field(name, window, 0).map(|field| field.unwrap_or(Field::constant(0.0)));
+        let read = |name| aquifer.field(name, window, 0).map(|field| field.unwrap_or(Compact::constant(0.0)));
         let (top, bottom, convertible, active) =
             (read("top")?, read("bottom")?, read("convertible")?, aquifer.mask(window)?);
         let mut geometry = Self::default();
@@ -68,7 +68,7 @@ impl Geometry {
 fn check_unchanged(aquifer: &Aquifer, origin: &Origin, name: &str) -> Result<()> {
     let (Some(Some(loaded)), folder) = (origin.variables.get(name), &aquifer.store.folder) else { return Ok(()) };
     let found = match folder.seals.get(name) {
-        Some(seal) => [seal.hash, seal.hash_without_strays()],
+        Some(seal) => [seal.hash, seal.hash_without_strays],
         None => {
             let (mut files, listed) = (BTreeMap::new(), files_of(&folder.location, name)?);
             for file in &listed {

@@ -31,14 +31,25 @@ impl Reservoirs {
     pub fn of_tile(patch: &Patch) -> Option<Self> {
         let (tile, _) = patch.stored_tile()?;
         (tile.storage.is_some() || !(0..tile.cells()).any(|cell| tile.role(cell).is_free())).then_some(())?;
-        let (mut elastic, mut water_tables) = (vec![0.0; patch.stored_rows()], Vec::new());
+        // The tile's cells come by layers, so each water table's place in the list is counted first.
+        let (mut elastic, mut places) = (vec![0.0; patch.stored_rows()], Vec::new());
+        if !tile.tables.is_empty() {
+            places = vec![0_u32; patch.stored_rows() + 1];
+            tile.for_each_point(|cell, point| {
+                if tile.role(cell) == Role::Convertible {
+                    places[point + 1] = 1;
+                }
+            });
+            (1..places.len()).for_each(|point| places[point] += places[point - 1]);
+        }
+        let mut water_tables = vec![(0, [0.0; 3]); places.last().map_or(0, |&count| count as usize)];
         tile.for_each_active(|layer, column, point| {
             let Some(reservoir) = tile.reservoir(layer, column) else { return };
             elastic[point] = reservoir.elastic;
-            water_tables
-                .extend(reservoir.water_table.map(|(it, pores)| (point as u32, [it.bottom, it.thickness, pores])));
+            if let Some((it, pores)) = reservoir.water_table {
+                water_tables[places[point] as usize] = (point as u32, [it.bottom, it.thickness, pores]);
+            }
         });
-        water_tables.sort_by_key(|&(point, _)| point);
         let isolated = tile.held.iter().filter(|held| tile.role(held.cell as usize) == Role::Isolated);
         let isolated = isolated.map(|held| (tile.point(held.cell as usize) as usize, held.weight)).collect();
         Some(Self { elastic, water_tables, isolated })

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freewheel_groundwater::Tile;
+use freewheel_groundwater::{Packed, Tile};
 use freewheel_numerics::{ArrayReader, ArrayWriter};
 
 use super::format::Arrays;
@@ -29,7 +29,9 @@ impl Variation {
         }
         let parts = wanted.parts_of_matrix();
         let mark = (pace != 1.0 || parts != stored.parts_of_matrix()).then(|| {
-            let hashes = parts.iter().map(|part| Hash::of(part)).chain([Hash::of(&pace.to_le_bytes())]);
+            let (numbers, others) = parts;
+            let hashes = numbers.iter().map(|it| Hash::of(it.to_slab().bytes()));
+            let hashes = hashes.chain(others.iter().map(|it| Hash::of(it))).chain([Hash::of(&pace.to_le_bytes())]);
             bytemuck::pod_read_unaligned::<u64>(&Hash::of_list(&Vec::from_iter(hashes)).0[..8])
         });
         let (mut to, paces) = (ArrayWriter::default(), [pace]);
@@ -91,18 +93,20 @@ impl Patch {
     }
 
     /// With another sound tile of the same active cells, from which nothing is withdrawn.
-    fn with_tile(&self, tile: Tile) -> Self {
+    ///
+    /// # Panics
+    /// Unless the patch is stored as a tile.
+    pub fn with_tile(&self, tile: Tile) -> Self {
         self.with_tile_rows(self.tile_rows().expect("it is a tile").with_tile(Arc::new(tile)))
     }
 
     /// All of a tile that a set-up depends on. Terms are left out, since the methods that keep their set-up take those as they go.
-    fn parts_of_matrix(&self) -> Vec<Bytes> {
-        let Some((tile, _)) = self.stored_tile() else { return Vec::new() };
+    fn parts_of_matrix(&self) -> (Vec<&Packed>, Vec<&Bytes>) {
+        let Some((tile, _)) = self.stored_tile() else { return Default::default() };
         let Tile { east, south, below, held, leaks, storage, roles, .. } = &**tile;
         let stores = storage.iter().map(|stores| stores.elastic.bytes());
         let pins = self.remedy.iter().map(|it| it.pins.bytes()).filter(|pins| self.terms.is_none() && !pins.is_empty());
-        let numbers = [east, south, below, &held.weight, &leaks.conductance].map(|it| it.to_slab().bytes().clone());
         let others = [roles.bytes(), held.cell.bytes(), leaks.cell.bytes()].into_iter().chain(stores).chain(pins);
-        numbers.into_iter().chain(others.cloned()).collect()
+        (vec![east, south, below, &held.weight, &leaks.conductance], others.collect())
     }
 }
