@@ -2,11 +2,11 @@
 //!
 //! The flows that depend on heads are in its tile. The others change from job to job, and so are in its forcing.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use freewheel_model::{
-    Error, JobRows, Result, Slab, StoredRhs,
+    Error, JobRows, Patch, Result, Slab, StoredRhs,
     groundwater::{Budget, Exchange, Flow, Outlets, Reservoirs},
     kind::groundwater::FaceRule,
 };
@@ -37,7 +37,7 @@ pub(crate) struct Solved {
 
 /// One block's stored data in a job.
 pub struct Vectors {
-    pub rows: Bytes,
+    pub rows: Arc<Patch>,
     pub heads: Bytes,
     pub rhs: Bytes,
     /// In a time step, the heads before it.
@@ -72,11 +72,15 @@ impl Vectors {
     pub(crate) fn open(self, intake: &Intake) -> Option<Solved> {
         let Self { rows, heads, rhs, past, loaded_rhs } = self;
         let own = |bytes| Slab::<f64>::from_bytes(bytes).filter(|heads| heads.len() == intake.own_rows);
-        let (heads, (patch, rhs)) = (own(heads)?, JobRows::open(rows, rhs).ok()?);
+        let (heads, (patch, rhs)) = (own(heads)?, JobRows::of(&rows, rhs).ok()?);
+        let is_edited = loaded_rhs.is_some();
         let known = loaded_rhs.map_or(Some(rhs.clone()), |loaded| StoredRhs::decode(loaded, intake.stored_rows))?;
         let mut sources = Sources::decode(&known.annex?)?;
-        intake.account_for_edits(&known.values, &rhs.values, &mut sources);
-        let varied = rhs.variation.as_ref().and_then(|_| Reservoirs::of_tile(&patch));
+        if is_edited {
+            intake.account_for_edits(&known.values, &rhs.values, &mut sources);
+        }
+        let stores = past.is_some() || !sources.held.is_empty();
+        let varied = rhs.variation.as_ref().filter(|_| stores).and_then(|_| Reservoirs::of_tile(&patch));
         let stored = |heads: &[f64]| varied.as_ref().unwrap_or(&intake.reservoirs).hold(heads);
         let held = if let Some(past) = past { stored(&own(past)?)? } else { sources.held.clone().into() };
         let holds = if held.is_empty() { Slab::default() } else { stored(&heads)? };

@@ -142,7 +142,8 @@ async fn pieces(State(gateway): Worker, Json(get): Json<GetPieces>) -> Result<Ve
             let lines = rows
                 .filter(|_| !columns.is_empty())
                 .map(|row| position(row, columns.start)..position(row, columns.end));
-            let (ids, values): (Vec<_>, Vec<_>) = lines.flatten().map(|at| (ids[at], values[at])).unzip();
+            let (ids, values): (Vec<_>, Vec<_>) = lines.map(|line| (&ids[line.clone()], &values[line])).unzip();
+            let (ids, values) = (ids.concat(), values.concat());
             // So no answer is larger than the block.
             left = left.checked_sub(ids.len()).ok_or_else(|| Error::invalid("the windows must not overlap"))?;
             Ok(Picked(Runs::of(&ids), Slab::from(values).bytes().clone()))

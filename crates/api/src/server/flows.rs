@@ -2,8 +2,8 @@
 
 use axum::{Extension, Json, body::Body, extract::State};
 use bytes::Bytes;
-use freewheel_layered::results::{Frame, Piece};
-use freewheel_model::{Legend, Tile};
+use freewheel_layered::results::{Frame, Piece, Variable};
+use freewheel_model::{Legend, Tile, groundwater::Exchange};
 use freewheel_node::MAX_BLOB_BYTES;
 use freewheel_protocol::ModelId;
 use utoipa_axum::routes;
@@ -24,13 +24,14 @@ pub(super) fn routes() -> Routes {
     responses((status = 200, content_type = "application/octet-stream", body = String)))]
 async fn flows(State(gateway): Worker, body: Body) -> Result<Bytes> {
     let get = postcard::from_bytes(&receive(body, MAX_BLOB_BYTES).await?).map_err(Error::invalid)?;
-    let GetFlows { of, content, windows, around } = get;
+    let GetFlows { mut of, content, windows, around } = get;
     let layout = gateway.layout(ModelId(of.model)).await?;
     let fits = |tile: &&Tile| Tile::are_disjoint(&windows) && windows.iter().all(|it| it.intersection(tile) == *it);
     let tile = layout.blocks.get(of.rows.block.index()).and_then(|block| block.tile.as_ref()).filter(fits);
     let grid =
         tile.and(layout.grid).ok_or(Error::invalid("the windows must lie in the block's tile, and not overlap"))?;
     let _turn = gateway.makings.acquire().await;
+    of.past.take_if(|_| !content.has(Variable::Gain(Exchange::Storage)));
     let (intake, vectors) = gateway.vectors(&of).await?;
     blocking(move || Ok(Piece::encode(&intake.pieces(vectors, grid, &around, &windows, &content)?))).await
 }

@@ -116,7 +116,7 @@ impl Gateway {
     pub(super) async fn vectors(&self, of: &BlockBudget) -> Result<(Arc<Intake>, Vectors)> {
         let past = OptionFuture::from(of.past.map(|past| self.blob(past))).map(Option::transpose);
         let (intake, rows, rhs, heads, past) =
-            tokio::try_join!(self.intake(of.rows), self.blob(of.rows), self.blob(of.rhs), self.blob(of.heads), past)?;
+            tokio::try_join!(self.intake(of.rows), self.patch(of.rows), self.blob(of.rhs), self.blob(of.heads), past)?;
         let mut vectors = Vectors { rows, heads, rhs, past, loaded_rhs: None };
         if !intake.explains(&vectors.rhs) {
             vectors.loaded_rhs = Some(self.loaded_rhs(of.model, of.rows.block).await?);

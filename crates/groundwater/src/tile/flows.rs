@@ -28,19 +28,37 @@ impl Tile {
         &self,
         withdrawals: &Withdrawals,
         head: impl Fn(usize) -> Option<f64>,
+        visit: impl FnMut(Gain),
+    ) {
+        self.for_each_gain_of(|_| true, withdrawals, head, visit);
+    }
+
+    /// The same for some kinds of boundary. The others' numbers are not unpacked.
+    pub fn for_each_gain_of(
+        &self,
+        is_wanted: impl Fn(Exchange) -> bool,
+        withdrawals: &Withdrawals,
+        head: impl Fn(usize) -> Option<f64>,
         mut visit: impl FnMut(Gain),
     ) {
+        let wanted: [_; 256] = std::array::from_fn(|it| Exchange::of(it as u8).filter(|&it| is_wanted(it)));
         let mut lose = |cell: u32, exchange: u8, system: u16, loss: &dyn Fn(f64) -> Loss| {
-            if let (Some(head), Some(exchange)) = (head(cell as usize), Exchange::of(exchange)) {
+            if let (Some(head), Some(exchange)) = (head(cell as usize), wanted[usize::from(exchange)]) {
                 let Loss { rate, derivative, .. } = loss(head);
                 visit(Gain { cell: cell as usize, exchange, system, rate: 0.0 - rate, derivative: -derivative });
             }
         };
-        for it in self.leaks.iter().chain(self.boundaries.iter()).filter(|it| it.closed_face().is_none()) {
-            let law = laws::Boundary { conductance: it.conductance, stage: it.stage, floor: it.floor };
-            lose(it.cell, it.exchange, it.system, &|head| law.loss(head, 0.0));
+        for list in [&self.leaks, &self.boundaries] {
+            for (at, &exchange) in list.exchange.iter().enumerate() {
+                if let Some(it) = wanted[usize::from(exchange)].map(|_| list.get(at))
+                    && it.closed_face().is_none()
+                {
+                    let law = laws::Boundary { conductance: it.conductance, stage: it.stage, floor: it.floor };
+                    lose(it.cell, it.exchange, it.system, &|head| law.loss(head, 0.0));
+                }
+            }
         }
-        for it in self.evapotranspiration.iter() {
+        for it in self.evapotranspiration.iter().take_while(|_| is_wanted(Exchange::Evapotranspiration)) {
             let law = laws::Evapotranspiration { rate: it.rate, surface: it.surface, depth: it.depth };
             lose(it.cell, Exchange::Evapotranspiration as u8, 0, &|head| law.loss(head));
         }

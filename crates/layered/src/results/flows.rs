@@ -40,12 +40,17 @@ impl Intake {
         }
         let mut sheets = Sheets::new(tile, &heads, grid, windows, content);
         sheets.dense(Variable::Head, &heads);
-        let surfaces = sheets.water_table();
+        let has_any = |variables: &[Variable]| variables.iter().any(|&it| content.has(it));
+        let has_given = has_any(&[Exchange::Recharge, Exchange::Wells, Exchange::Edits].map(Variable::Gain));
+        let needs_surfaces = has_given || has_any(&[Variable::WaterTable, Variable::Dry]);
+        let surfaces = if needs_surfaces { sheets.water_table() } else { Vec::new() };
         if content.has_faces() {
             sheets.faces()?;
         }
         sheets.boundaries(&solved, items);
-        sheets.given(&solved, items, &surfaces);
+        if has_given {
+            sheets.given(&solved, items, &surfaces);
+        }
         Ok(sheets.finish())
     }
 }
@@ -173,16 +178,16 @@ impl<'a> Sheets<'a> {
     fn boundaries(&mut self, solved: &Solved, items: &Items) {
         let (tile, heads, mut pumped) = (self.tile, self.heads, BTreeMap::<usize, [f64; 2]>::new());
         let (_, withdrawals) = solved.patch.stored_tile().expect("it has a tile");
-        tile.for_each_gain(
+        let content = self.content;
+        tile.for_each_gain_of(
+            |exchange| exchange != Exchange::FixedHeads && content.has(Variable::Gain(exchange)),
             withdrawals,
             |cell| Some(heads[cell]).filter(|head| !head.is_nan()),
             |it| {
                 if it.exchange == Exchange::Wells {
                     pumped.entry(it.cell).or_default()[0] += it.rate;
                 }
-                if it.exchange != Exchange::FixedHeads {
-                    self.list(Variable::Gain(it.exchange), it.system, tile.locate(it.cell), it.rate);
-                }
+                self.list(Variable::Gain(it.exchange), it.system, tile.locate(it.cell), it.rate);
             },
         );
         for it in tile.supports.iter().filter(|it| heads[it.cell as usize] < it.level) {
@@ -195,7 +200,9 @@ impl<'a> Sheets<'a> {
             self.gain(exchange, cell, -rate);
             pumped.entry(cell).or_default()[0] -= if exchange == Exchange::Wells { rate } else { 0.0 };
         }
-        self.wells(solved, items, pumped);
+        if content.has(Variable::Gain(Exchange::Wells)) {
+            self.wells(solved, items, pumped);
+        }
         if !solved.held.is_empty() && self.content.has(Variable::Gain(Exchange::Storage)) {
             self.storage(&solved.held);
         }
@@ -207,7 +214,7 @@ impl<'a> Sheets<'a> {
         for &(tap, cell) in taps.iter().filter(|(tap, cell)| self.can_fail(*cell, tap.rate)) {
             pumped.entry(cell).or_default()[1] += tap.rate;
         }
-        for (tap, cell) in taps.into_iter().filter(|_| self.content.has(Variable::Gain(Exchange::Wells))) {
+        for (tap, cell) in taps {
             let Some((piece, number)) = self.spot(self.tile.locate(cell)) else { continue };
             let part = if self.can_fail(cell, tap.rate) { pumped[&cell][0] / pumped[&cell][1] } else { 1.0 };
             let piece = &mut self.pieces[piece];
@@ -257,7 +264,9 @@ impl<'a> Sheets<'a> {
                 explain(cell, rate);
             }
         }
-        if !solved.sources.given.0.contains_key(&Exchange::Recharge) {
+        if !(self.content.has(Variable::Gain(Exchange::Recharge))
+            && solved.sources.given.0.contains_key(&Exchange::Recharge))
+        {
             return;
         }
         tile.leaks.iter().for_each(|leak| explain(leak.cell as usize, leak.conductance * leak.stage));
