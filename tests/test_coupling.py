@@ -1,5 +1,6 @@
 """A model that another steps through BMI and XMI has the heads of a store with the same values, here and on a cluster."""
 
+import itertools
 import os
 import signal
 import subprocess
@@ -23,18 +24,21 @@ from local_cluster import LocalCluster
 pytestmark = pytest.mark.filterwarnings("ignore:The data type .* does not have a Zarr V3 specification")
 
 STEPS = 4
-CLOSE = {"rtol": 1e-11}
+IN_BLOCKS = 5
+"""A valley that is so many times finer is cut into a block for each thread, up to five."""
+CLOSE = {"rtol": 1e-9}
 
 
-def valley(table=True):
+def valley(table=True, fine=1):
     """With falling y, stretched x, inactive cells, systems, wells, observations, dates and steps of three lengths."""
-    widths = np.linspace(60, 140, 50)
-    model = xr.Dataset(coords={"layer": [1, 2], "y": np.arange(3950.0, 0, -100), "x": widths.cumsum() - widths / 2})
+    widths = np.linspace(60, 140, 50 * fine) / fine
+    y = np.arange(4000 - 50 / fine, 0, -100 / fine)
+    model = xr.Dataset(coords={"layer": [1, 2], "y": y, "x": widths.cumsum() - widths / 2})
     model["dx"], model["time"] = ("x", widths), pd.date_range("2024-01-31", periods=STEPS, freq="ME")
     model["top"], model["bottom"] = 12 + model.x / 1000, ("layer", [0.0, -40.0])
     model["k"], model["convertible"] = ("layer", [8.0, 20.0], {"units": "m/d"}), table & (model.layer == 1)
     model["active"] = ~((model.y > 3000) & (model.x > 4000)) & ~((model.y < 300) & (model.layer == 1))
-    column, first = xr.DataArray(np.arange(50), dims="x"), model.layer == 1
+    column, first = xr.DataArray(np.arange(50 * fine) // fine, dims="x"), model.layer == 1
     stages = [xr.where((column == at) & first, 8.0, np.nan) for at in (3, 30)]
     model["river_stage"] = xr.concat(stages, pd.Index(["main", "canal"], name="river_system"))
     model["drain_elevation"] = xr.where(first & (column > 40), 9.0, np.nan)
@@ -94,7 +98,7 @@ def aquifer():
 
 @pytest.mark.parametrize("table", [False, True])
 def test_a_loop_of_update_gives_all_that_a_simulation_does(couple, table):
-    model = valley(table)
+    model = valley(table, IN_BLOCKS if table else 1)
     aquifer, result, past = couple(model), layered.solve(model, flows=True, **CLOSE), None
     names = set(aquifer.get_output_var_names()) - {"active", "top", "bottom", "area"}
     assert names >= {"head", "water_table", "river_flow/canal", "storage_flow", "flow_by_well", "observation_head"}
@@ -142,7 +146,7 @@ AMOUNTS = {
     ids=lambda it: it[0] if len(it) == 1 else "all",
 )
 def test_what_is_set_acts_as_it_would_in_the_store(couple, names):
-    model = wanted = valley()
+    model = wanted = valley(fine=IN_BLOCKS if len(names) > 1 else 1)
     for name in names:
         wanted = varied(wanted, name, AMOUNTS[name])
     aquifer, unset, result = couple(model), couple(model), layered.solve(wanted, **CLOSE)
@@ -158,6 +162,31 @@ def test_what_is_set_acts_as_it_would_in_the_store(couple, names):
         assert aquifer.verify()["verified"]
     unset.update_until(unset.get_end_time())
     assert np.nanmax(abs(aquifer.get_value("head") - unset.get_value("head"))) > 1e-3
+
+
+def test_a_linear_model_takes_them_too_and_proves_its_errors(couple):
+    switching = [name for name in valley() if name.startswith(("river", "drain", "evapo"))]
+    model = wanted = valley(table=False).drop_vars([*switching, "river_system"])
+    amounts = {"recharge": 1e-3, "general_head": 1, "general_head_conductance": 50, "specific_storage": 1e-3}
+    for name, amount in amounts.items():
+        wanted = varied(wanted, name, amount)
+    aquifer, result = couple(model, max_error=1e-6), layered.solve(wanted, **CLOSE)
+    for step in range(STEPS):
+        for name in amounts:
+            aquifer.set_value(name, flat(wanted, name, step))
+        aquifer.update()
+        assert_has_heads(aquifer, result, step)
+        assert aquifer.certificate.error_bound <= 1e-6
+
+
+def test_a_well_that_runs_dry_is_warned_of_and_gives_what_it_can(couple):
+    """It is a table of one row, with no dimension."""
+    model = valley().isel(well=0, drop=True).assign(well_layer=1, k_vertical=0.01, upstream_weighting=True)
+    aquifer = couple(model, rtol=1e-8)
+    aquifer.set_value("well_rate", [-1e5])
+    with pytest.warns(RuntimeWarning, match="step 0"):
+        aquifer.update()
+    assert -5e4 < aquifer.get_value("flow_by_well")[0] == pytest.approx(aquifer.get_value("well_flow").sum())
 
 
 def test_new_storage_counts_for_the_heads_before_the_step_too(couple):
@@ -205,7 +234,7 @@ def test_stresses_along_periods_apply_unless_they_are_set(couple):
 
 
 def test_a_window_is_all_that_is_exchanged(couple):
-    model = valley()
+    model = valley(fine=IN_BLOCKS)
     aquifer = couple(model, x=(2000, 4500), y=(3500, 1000))
     inside = {"x": slice(2000, 4500), "y": slice(3500, 1000)}
     is_inside = model.x.isin(model.x.sel(x=inside["x"])) & model.y.isin(model.y.sel(y=inside["y"]))
@@ -237,7 +266,7 @@ def settle(aquifer, rain, meanwhile=lambda: None):
 
 
 def with_recharges(model, recharges):
-    return model.assign(recharge=(("time", "y", "x"), np.nan_to_num(np.reshape(recharges, (STEPS, 40, 50)))))
+    return model.assign(recharge=(("time", "y", "x"), np.nan_to_num(np.reshape(recharges, (STEPS, model.y.size, -1)))))
 
 
 def test_solve_is_true_only_once_the_heads_stop_moving_and_earlier_solves_leave_no_trace(couple):
@@ -324,7 +353,7 @@ def test_other_units_are_told_and_none_are_made_up(stated, units):
 def test_bad_calls_get_clear_errors_and_change_nothing(aquifer):
     stages = aquifer.get_value("river_stage/main")
     refusals = {
-        "no variable 'rain'. Its inputs are .*recharge": lambda: aquifer.set_value("rain", np.zeros(2000)),
+        "no variable 'rain'. Its inputs are .* recharge": lambda: aquifer.set_value("rain", np.zeros(2000)),
         "head is an output": lambda: aquifer.set_value("head", np.zeros(4000)),
         r"2000 values, flat or of the shape \(40, 50\)": lambda: aquifer.set_value("recharge", np.zeros((50, 40))),
         "needs an array of 4000 values": lambda: aquifer.get_value("head", np.zeros(3)),
@@ -398,7 +427,63 @@ def test_a_cluster_keeps_only_the_last_step_and_the_latest_solve(connected, tmp_
         aquifer.prepare_time_step(), aquifer.do_time_step()
     assert [job.id for job in connected.jobs()] == [state.job.id]
     assert connected._run("verify", state.job.id)["verified"]
-    connected._discard(lambda model: model.name == "kept")
+    with Aquifer(cluster=connected, name="kept", after=state) as aquifer:
+        aquifer.initialize(tmp_path / "valley.zarr")
+        assert aquifer.get_current_time() == 91
+        np.testing.assert_array_equal(state.window().values.ravel(), aquifer.get_value("head"))
+        aquifer.update()
+        assert aquifer.state.job.json["past_hash"] == state.certificate.vector_hash and aquifer.state.time == 121
+    with pytest.raises(BadInput, match="no step of this model"):
+        Aquifer(cluster=connected, name="kept-2", after=state).initialize(tmp_path / "valley.zarr")
+    connected._discard(lambda model: model.name.startswith("kept"))
+
+
+def test_a_coupling_goes_on_from_any_step_of_a_simulation(connected, tmp_path):
+    layered.save(valley(), store := tmp_path / "spun.zarr")
+    states = layered.simulate(store, connected, **CLOSE)
+    for before, wanted in itertools.pairwise(states):
+        with Aquifer(cluster=connected, name="spun", after=before, **CLOSE) as aquifer:
+            aquifer.initialize(store)
+            aquifer.update()
+            np.testing.assert_allclose(aquifer.get_value("head"), wanted.window().values.ravel(), atol=1e-6)
+    assert {it.job.id for it in states} < {job.id for job in connected.jobs()}
+    connected._discard(lambda model: model.name == "spun")
+
+
+def test_values_are_sent_once_and_found_at_any_holder_or_else_sent_again(tmp_path):
+    model = valley(fine=IN_BLOCKS)
+    wanted = varied(model, "specific_yield", -0.1)
+    layered.save(model, store := tmp_path / "valley.zarr")
+    with LocalCluster(tmp_path / "home", "--sites", 1, "--workers", 2) as local:
+
+        def held():
+            sheets = [it for change in aquifer._job().json["changes"]["changes"] for _, it in change["set"]["sent"]]
+            answers = {
+                (api, it): local.call("GET", f"/v1/sheets?hash={it}", api=api) for api in local.apis for it in sheets
+            }
+            return {place: body for place, (status, body) in answers.items() if status == 200}
+
+        def put(api, body, replaces=None):
+            query, kind = f"?replaces={replaces}" if replaces else "", {"Content-Type": "application/octet-stream"}
+            local.ask("PUT", f"/v1/sheets{query}", body, api=api, headers=kind)
+
+        with Aquifer(cluster=freewheel.connect(local.apis, local.authority.parent), **CLOSE) as aquifer:
+            aquifer.initialize(store)
+            aquifer.set_value("specific_yield", flat(wanted, "specific_yield"))
+            aquifer.update()
+            sent = held()
+            for (api, sheet), body in sent.items():
+                put(api, body[:-1] + b"\0", replaces=sheet), put(next(it for it in local.apis if it != api), body)
+            moved = held()
+            aquifer.update()
+            assert len(sent) > 1 and held() == moved != sent
+
+            for (api, sheet), body in moved.items():
+                put(api, body[:-1] + b"\0", replaces=sheet)
+            assert not held()
+            aquifer.update_until(121)
+            assert set(held().values()) == set(sent.values())
+            assert_has_heads(aquifer, layered.solve(wanted, **CLOSE), STEPS - 1)
 
 
 def test_a_coupler_that_is_killed_leaves_nothing_on_its_cluster(connected, tmp_path):
@@ -415,13 +500,13 @@ os.kill(os.getpid(), 9)"""
 @pytest.mark.parametrize("victim", range(3))
 def test_a_killed_worker_costs_only_time_though_it_had_the_values(tmp_path, victim):
     """The storage is sent once, so it is lost with the worker."""
-    model = valley().assign(active=True)
+    model = valley(fine=IN_BLOCKS).assign(active=True)
     wanted = varied(model, "specific_yield", -0.1)
     layered.save(model, store := tmp_path / "valley.zarr")
     with LocalCluster(tmp_path / "home", "--sites", 1, "--workers", 3) as local:
         cluster, recharges = freewheel.connect(local.apis, local.authority.parent), []
         worker = f"worker{victim}"
-        with Aquifer(cluster=cluster, **CLOSE) as aquifer:
+        with Aquifer(cluster=cluster, closure=1e-2, **CLOSE) as aquifer:
             aquifer.initialize(store)
             aquifer.set_value("specific_yield", flat(wanted, "specific_yield"))
             for step in range(STEPS):

@@ -113,7 +113,7 @@ impl Coupling {
         let Input { variable, .. } = self.inputs.inputs.get(input).ok_or(Error::invalid("there is no such input"))?;
         let (layout, variable, window) = (self.holders.layout.clone(), variable.clone(), self.window.clone());
         let cut = move || {
-            let sheets = if values.is_empty() { Vec::new() } else { Sheet::cut(&layout, &variable, &window, &values)? };
+            let sheets = Sheet::cut(&layout, &variable, &window, &values)?;
             let encoded = sheets.into_iter().map(|(block, sheet)| (block, sheet.encode()));
             Ok(Vec::from_iter(encoded.map(|(block, bytes)| ((input, block), (Hash::of(&bytes), bytes)))))
         };

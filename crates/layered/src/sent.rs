@@ -50,7 +50,8 @@ impl Sheet {
     pub fn cut(layout: &Layout, variable: &str, window: &Tile, values: &[f64]) -> Result<Vec<(BlockId, Self)>> {
         if is_of_wells(variable) {
             let ranges = [0..1, 0..1, 0..1, 0..values.len() as u64];
-            return Ok(vec![(BlockId(0), Self { ranges, values: values.to_vec().into() })]);
+            let sheet = || (BlockId(0), Self { ranges, values: values.to_vec().into() });
+            return Ok(Vec::from_iter(values.iter().any(|it| !it.is_nan()).then(sheet)));
         }
         let grid = layout.grid.ok_or_else(|| invalid!("this model is not a grid"))?;
         let layers = if axes_of(variable).contains(&"layer") { grid.layers as usize } else { 1 };

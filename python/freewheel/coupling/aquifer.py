@@ -59,6 +59,7 @@ class Aquifer(Exchange):
             model, of_file = settings.read(model)
             given = of_file | given
         cluster, spans = given.get("cluster"), _spans(x=given.get("x", ...), y=given.get("y", ...))
+        after = settings.job_before(given)
         flags = job_flags(given, frozenset(given)) | spans | {"name": given.get("name")}
         with contextlib.ExitStack() as scratch, contextlib.ExitStack() as on_failure:
             if isinstance(model, xr.Dataset) or Path(model).is_file() and Path(model).suffix != ".zip":
@@ -71,7 +72,7 @@ class Aquifer(Exchange):
                     model = store
             pipe = Pipe(os.fspath(model), **flags, **(cluster._flags() if cluster else {"here": True}))
             on_failure.callback(pipe.close)
-            self._open, self._settings, self._phase = Session(pipe), given, BETWEEN_STEPS
+            self._open, self._settings, self._phase = Session(pipe, after), given, BETWEEN_STEPS
             self._scratch, _ = scratch.pop_all(), on_failure.pop_all()
 
     def finalize(self) -> None:

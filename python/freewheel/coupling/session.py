@@ -9,6 +9,7 @@ from collections.abc import Iterable
 
 import numpy as np
 
+from ..errors import BadInput
 from ..records import Job, Vector
 from .inputs import Input, Mask
 from .pipe import Pipe
@@ -18,14 +19,19 @@ STARTING = ("head", "dry", "water_table")
 
 
 class Session:
-    def __init__(self, pipe: Pipe) -> None:
+    def __init__(self, pipe: Pipe, after: Job | None) -> None:
         described, _ = pipe.ask(None)
         self.pipe, self.variables = pipe, Variables(described)
         self.times: list[float] = described["times"]
         self.dates: list[str] | None = described["dates"]
-        self.step = 0
+        if after and after.json["model"] != described["model"]:
+            raise BadInput(
+                f"job {after.id} is no step of this model; give the `name` that its model has on the cluster"
+            )
+        # A job of the step that the model was stored with has no `time_step`.
+        self.step: int = (after.json.get("time_step") or 0) + 1 if after else 0
         """The one that comes next."""
-        self.accepted: Job | None = None
+        self.accepted = after
         self.trial: Job | None = None
         self.is_solved = False
         """Whether the trial is of the values that have been sent."""
@@ -107,13 +113,14 @@ class Session:
         return np.full(self.variables.size(variable.axes), np.nan if variable.name == "observation_head" else 0.0)
 
     def _send(self) -> None:
+        was_solved, self.is_solved = self.is_solved, False
         for it in self._inputs.values():
             it.notice_writes()
-        for name, it in self._inputs.items():
-            if not it.is_sent:
-                self.is_solved = False
-                self.pipe.ask("set", it.given, input=self.variables[name].place, values=it.given.size)
-                it.is_sent = True
+        unsent = {name: it for name, it in self._inputs.items() if not it.is_sent}
+        for name, it in unsent.items():
+            self.pipe.ask("set", it.given, input=self.variables[name].place, values=it.given.size)
+            it.is_sent = True
+        self.is_solved = was_solved and not unsent
 
     def _solved(self) -> Job:
         """A certified job of the next step, from the values that are set now."""

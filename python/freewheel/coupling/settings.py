@@ -7,7 +7,8 @@ from typing import Any, Literal, TypedDict
 
 from ..cluster import Cluster, connect
 from ..errors import BadInput
-from ..layered import Ends
+from ..layered import Ends, State
+from ..records import Job
 
 
 # For the job's options that are off by default, see `JobRequest` in crates/wire/src/json/request.rs.
@@ -18,6 +19,8 @@ class Settings(TypedDict, total=False):
     """Solve there. The model must then be a Zarr store that the workers find by its path."""
     name: str | None
     """Leave the model on the cluster by this name, with its last accepted step. A later coupling then need not load it."""
+    after: State | Job | int | None
+    """Go on after this certified step of the model with that `name`, from a coupling or a simulation. It is not deleted."""
     x: Ends
     """Exchange only the cells whose centres lie between these ends. The whole model is solved."""
     y: Ends
@@ -40,6 +43,17 @@ def checked(settings: dict[str, Any]) -> dict[str, Any]:
     if not isinstance(settings.get("cluster"), Cluster | None):
         raise BadInput("cluster must be what `freewheel.connect` returns")
     return settings
+
+
+def job_before(settings: dict[str, Any]) -> Job | None:
+    after, cluster = settings.get("after"), settings.get("cluster")
+    if after is None:
+        return None
+    if not (cluster and settings.get("name") and isinstance(after, State | Job | int)):
+        raise BadInput("`after` is a state, a job or its number, and needs a `cluster` and the `name` of its model")
+    job: Job = cluster.status(after.job if isinstance(after, State) else after)
+    job.certified()
+    return job
 
 
 def read(file: str | os.PathLike[str]) -> tuple[str, dict[str, Any]]:

@@ -62,7 +62,9 @@ class Variables:
         if found := self.inputs.get(name) or self.outputs.get(name):
             return found
         inputs, outputs = ", ".join(self.inputs), ", ".join(self.outputs)
-        raise BadInput(f"this model has no variable {name!r}. Its inputs are {inputs}. Its outputs are {outputs}")
+        raise BadInput(
+            f"this model has no variable {name!r}. Its inputs are the stresses and storage that it was given: {inputs}. Its outputs are {outputs}"
+        )
 
     def shape(self, axes: tuple[str, ...]) -> tuple[int, ...]:
         return tuple(len(self.coordinates[axis]) for axis in axes)

@@ -58,7 +58,7 @@ enum Request {
         system: u16,
         step: u32,
     },
-    /// With no values, the input is the store's again.
+    /// Where a value is NaN, the store's own holds.
     Set {
         input: usize,
         values: usize,
@@ -100,7 +100,17 @@ impl Couple {
             Some(client) => ManuallyDrop::new(client),
             None => embedded(&Source::Layered(store.clone()), Cut::default(), None)?,
         };
-        let mut coupling = Coupling::open((*client).clone(), &store, each, [self.y, self.x]).await?;
+        // The package awaits each answer, so all that can come meanwhile is the end.
+        let mut coupling = tokio::select! {
+            opened = Coupling::open((*client).clone(), &store, each, [self.y, self.x]) => opened?,
+            _ = requests.recv() => {
+                if self.name.is_none() {
+                    // Its load may just have ended.
+                    client.delete_model(&name).await.ok();
+                }
+                return Ok(Exit::Interrupted);
+            }
+        };
         coupling.model.warning.iter().for_each(display::warn);
         tell(Ok((describe(&coupling, &store), Vec::new())));
         let mut last_accepted = None;
@@ -108,7 +118,6 @@ impl Couple {
             if let Request::Keep { accepted, .. } = request {
                 last_accepted = accepted;
             }
-            // The package awaits each answer, so all that can come meanwhile is the end.
             tokio::select! {
                 biased;
                 answer = serve(&mut coupling, request, values) => tell(answer),
@@ -134,6 +143,7 @@ fn describe(coupling: &Coupling, Layered { origin, summary, .. }: &Layered) -> V
     let within =
         |axis: usize, range: &std::ops::Range<u32>| &frame.centres[axis][range.start as usize..range.end as usize];
     json!({
+        "model": coupling.model.id,
         "layer": frame.layers,
         "y": within(0, &window.rows),
         "x": within(1, &window.columns),
