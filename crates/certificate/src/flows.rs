@@ -11,7 +11,7 @@
 
 use std::{array, convert::identity, ops::AddAssign};
 
-use freewheel_groundwater::laws::NEAR_DATUM;
+use freewheel_groundwater::{laws::NEAR_DATUM, tile::balances::Batched};
 use freewheel_model::{Equation, Patch, kind::Rounded};
 use serde::{Deserialize, Serialize};
 
@@ -87,31 +87,38 @@ pub(crate) struct FlowSums {
     setting: Setting,
 }
 
-type Batched<T> = [T; BATCH];
+type Lanes<T> = [T; BATCH];
 
 /// What the outer flows need of some rows.
 pub(crate) struct FlowRows<'a> {
-    len: usize,
-    rhs: &'a Batched<f64>,
-    heads: &'a Batched<f64>,
-    /// The number of each one's entries, their sum, and the sum of their sizes.
-    entries: [Batched<f64>; 3],
+    pub len: usize,
+    pub rhs: &'a Lanes<f64>,
+    pub heads: &'a Lanes<f64>,
+    pub entries: &'a EntrySums,
+}
+
+/// The number of each row's entries, their sum, and the sum of their sizes.
+pub(crate) struct EntrySums {
+    counts: Batched<f64>,
+    pub sums: Batched<f64>,
+    pub sizes: Batched<f64>,
 }
 
 /// Which rows have terms, what those lose by the ones that lead to no other unknown, and their kind's starts.
-type OfTerms<'a> = (&'a Batched<bool>, &'a Batched<Rounded>, &'a Batched<f64>);
+type OfTerms<'a> = (&'a Lanes<bool>, &'a Lanes<Rounded>, &'a Lanes<f64>);
 
-impl<'a> FlowRows<'a> {
+impl EntrySums {
+    pub const EMPTY: Self = Self { counts: Batched::of(0.0), sums: Batched::of(0.0), sizes: Batched::of(0.0) };
+
+    /// Those of one row, with one more entry.
     #[inline(always)]
-    pub fn new(len: usize, rhs: &'a Batched<f64>, heads: &'a Batched<f64>) -> Self {
-        Self { len, rhs, heads, entries: [[0.0; BATCH]; 3] }
+    pub fn with([count, sum, size]: [f64; 3], entry: f64) -> [f64; 3] {
+        [if entry != 0.0 { count + 1.0 } else { count }, sum + entry, size + entry.abs()]
     }
 
     #[inline(always)]
-    pub fn add_entry(&mut self, at: usize, entry: f64) {
-        let [counts, sums, sizes] = &mut self.entries;
-        (counts[at], sums[at], sizes[at]) =
-            (counts[at] + f64::from(entry != 0.0), sums[at] + entry, sizes[at] + entry.abs());
+    pub fn set(&mut self, at: usize, of_row: [f64; 3]) {
+        [self.counts[at], self.sums[at], self.sizes[at]] = of_row;
     }
 }
 
@@ -122,44 +129,48 @@ impl FlowSums {
         for (heads, first) in heads.chunks(BATCH).zip((0..).step_by(BATCH)) {
             let padded = |values: &[f64]| array::from_fn(|at| values.get(at).copied().unwrap_or(0.0));
             let (batch_rhs, batch_heads) = (padded(&rhs[first..]), padded(heads));
-            let mut batch = FlowRows::new(heads.len(), &batch_rhs, &batch_heads);
+            let mut sums = EntrySums::EMPTY;
             let (mut has_terms, mut losses, mut starts) = ([false; BATCH], [Rounded::default(); BATCH], [0.0; BATCH]);
             for (at, &head) in heads.iter().enumerate() {
                 let Equation { entries, nonlinear, .. } = rows.at(first + at);
-                entries.iter().for_each(|&entry| batch.add_entry(at, entry));
+                sums.set(at, entries.iter().copied().fold([0.0; 3], EntrySums::with));
                 if let Some((kind, row)) = nonlinear {
                     even.clear();
                     even.resize(entries.len(), head);
                     (has_terms[at], losses[at], starts[at]) = (true, kind.outer_loss(row, &even), kind.start(row));
                 }
             }
+            let batch = FlowRows { len: heads.len(), rhs: &batch_rhs, heads: &batch_heads, entries: &sums };
             flows.include(&batch, Some((&has_terms, &losses, &starts)));
         }
         flows
     }
 
     #[inline(always)]
-    pub fn include(&mut self, &FlowRows { len, rhs, heads, ref entries }: &FlowRows, of_terms: Option<OfTerms>) {
-        let ([counts, sums, sizes], mut flows, mut levels) = (entries, [Rounded::default(); BATCH], [0.0; BATCH]);
-        for at in 0..BATCH {
-            flows[at] = linear_flow(counts[at], [sums[at], sizes[at]], rhs[at], heads[at]);
+    pub fn include(&mut self, &FlowRows { len, rhs, heads, entries }: &FlowRows, of_terms: Option<OfTerms>) {
+        let (EntrySums { counts, sums, sizes }, mut found) = (entries, [Batched::of(0.0); 4]);
+        let [least, excesses, grains, levels] = &mut found;
+        let linear = |at: usize| {
             let is_held = sums[at].abs() > REAL_FLOW * f64::EPSILON * sizes[at];
-            levels[at] = if is_held { heads[at] } else { 0.0 };
-        }
-        // Storage is rounded by the depth of its water, wherever the datum is.
-        let mut of_their_own = [0.0; BATCH];
+            let (head, level) = (heads[at], if is_held { heads[at] } else { 0.0 });
+            (linear_flow(counts[at], [sums[at], sizes[at]], rhs[at], head), level, 0.0)
+        };
+        let mut set = |at: usize, (flow, level, of_its_own): (Rounded, f64, f64)| {
+            let digit = f64::EPSILON * heads[at].abs().max(NEAR_DATUM);
+            (least[at], grains[at], levels[at]) = (flow.least_size(), (digit * sums[at].abs()).max(of_its_own), level);
+            excesses[at] = least[at] - REAL_FLOW * (digit * sizes[at]).max(of_its_own);
+        };
         if let Some((has_terms, losses, starts)) = of_terms {
             for at in 0..BATCH {
-                let (of_terms, linear) = ((Rounded::exact(rhs[at]) - losses[at], starts[at]), (flows[at], levels[at]));
-                (flows[at], levels[at]) = if has_terms[at] { of_terms } else { linear };
-                of_their_own[at] = if has_terms[at] { flows[at].error() / CHARGES } else { 0.0 };
+                // Storage is rounded by the depth of its water, wherever the datum is.
+                let flow = Rounded::exact(rhs[at]) - losses[at];
+                let (of_terms, linear) = ((flow, starts[at], flow.error() / CHARGES), linear(at));
+                set(at, if has_terms[at] { of_terms } else { linear });
             }
-        }
-        let [mut least, mut excesses, mut grains] = [[0.0; BATCH]; 3];
-        for at in 0..BATCH {
-            let digit = f64::EPSILON * heads[at].abs().max(NEAR_DATUM);
-            (least[at], grains[at]) = (flows[at].least_size(), (digit * sums[at].abs()).max(of_their_own[at]));
-            excesses[at] = least[at] - REAL_FLOW * (digit * sizes[at]).max(of_their_own[at]);
+        } else {
+            for at in 0..BATCH {
+                set(at, linear(at));
+            }
         }
         raise(&mut self.largest, self.squares.include_all(&least[..len]));
         self.setting.merge(Setting {

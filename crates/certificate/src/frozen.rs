@@ -12,7 +12,7 @@ use crate::{
     islands::IslandBudgets,
     levels::thickest_cell,
     ownership::{Ownership, Territory},
-    parts::PartBudgets,
+    parts::{Bodies, PartBudgets},
     rows::Rows,
     tailoring::Tailoring,
 };
@@ -155,9 +155,15 @@ impl Frozen {
 
         let (outside, tailored) = (&outsides[0], tailoring.as_ref().map(|tailoring| tailoring.rhs(rhs, &outsides[1])));
         let rows = Rows::new(patch, tailored.as_deref().unwrap_or(rhs), &self.values, outside);
-        (tally.sums, tally.flows) = match self.equations.tiled() {
-            Some(tile) => tile.sums(&rows),
-            None => (rows.sums(*is_water_balance), is_water_balance.then(|| FlowSums::of(patch, rhs, &self.values))),
+        let bodies;
+        let has_parts = *is_water_balance && fencing.is_none() && tailoring.is_none();
+        (tally.sums, tally.flows, bodies) = match self.equations.tiled() {
+            Some(tile) => tile.sums(&rows, has_parts),
+            None => (
+                rows.sums(*is_water_balance),
+                is_water_balance.then(|| FlowSums::of(patch, rhs, &self.values)),
+                has_parts.then(|| Bodies::of(&rows)),
+            ),
         };
         let Holding { rows: ref held, free_row, has_free_hollow, verdict } = self.holding;
         let free_row = free_row.map(|row| patch.ids.at(row as usize));
@@ -175,8 +181,8 @@ impl Frozen {
             tally.sums.levels.thickest_cell = thickest_cell(patch);
             tally.islands = IslandBudgets::of(patch, rhs, &self.values);
         }
-        if *is_water_balance && fencing.is_none() && tailoring.is_none() {
-            tally.parts = PartBudgets::of(&rows);
+        if let Some(bodies) = bodies {
+            tally.parts = PartBudgets::of(&rows, bodies);
         }
         tally.standing = fencing.as_ref().map(|fencing| fencing.standing(&self.equations, &self.values, outside));
         Ok(tally)

@@ -3,6 +3,7 @@
 //! Any level solves the equations there, so the residual says nothing of it. A tally shows only whether a vector may have such water,
 //! and the strategy then has a survey confirm it before it may be certified.
 
+use freewheel_groundwater::tile::WaterTable;
 use freewheel_model::{
     Equation, Patch,
     groundwater::{FREEBOARD, Ties, Verdict},
@@ -131,9 +132,19 @@ fn most_hidden(norm: f64, rounding: f64) -> f64 {
 }
 
 pub(crate) fn thickest_cell(patch: &Patch) -> f64 {
-    let thicker = |most: f64, it: Extent| if it.bottom.is_finite() { most.max(it.thickness) } else { most };
+    let thicker =
+        |most: f64, it: Extent| if it.bottom.is_finite() & (it.thickness > most) { it.thickness } else { most };
     if let Some((tile, _)) = patch.stored_tile() {
-        return tile.tables.iter().flat_map(|it| (0..it.bottom.len()).map(|at| it.extent(at))).fold(0.0, thicker);
+        let (mut lanes, mut rooms) = ([0.0; 1024], (Vec::new(), Vec::new()));
+        for WaterTable { bottom, thickness, .. } in &tile.tables {
+            for some in (0..bottom.len()).step_by(lanes.len()).map(|first| first..bottom.len().min(first + 1024)) {
+                let extents = bottom.read(some.clone(), &mut rooms.0).iter().zip(thickness.read(some, &mut rooms.1));
+                for (most, (&bottom, &thickness)) in lanes.iter_mut().zip(extents) {
+                    *most = thicker(*most, Extent::new(bottom, thickness));
+                }
+            }
+        }
+        return lanes.into_iter().fold(0.0, f64::max);
     }
     let mut equations = patch.equations();
     let rows = (0..patch.own_rows()).filter(|&row| patch.has_terms(row));

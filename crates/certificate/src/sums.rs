@@ -2,12 +2,11 @@
 
 use std::{convert::identity, ops::AddAssign};
 
+pub(crate) use freewheel_groundwater::tile::balances::BATCH;
 use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
 
 use crate::{equilibrated::EquilibratedSums, norm::SumOfSquares};
-
-pub(crate) const BATCH: usize = 128;
 
 /// One row of `b − A x`.
 #[derive(Clone, Copy, Debug)]
@@ -107,7 +106,7 @@ impl Batch {
 }
 
 /// The `columns` are the fields of some [`Row`]s after their ids.
-#[multiversion(targets("x86_64+avx2"))]
+#[multiversion(targets("x86_64+avx512f+avx512vl+avx512bw+avx512dq", "x86_64+avx2"))]
 pub(crate) fn include(sums: &mut Sums, id_of: impl Fn(usize) -> u64, columns: [&[f64]; 6]) {
     let [rhs, values, diagonals, largest_entries, residuals, roundings] = columns;
     sums.rows += rhs.len() as u64;
@@ -165,11 +164,23 @@ impl Sums {
 /// Joins a term for each value, in lanes that do not wait for each other. Each lane begins at `start`.
 #[inline(always)]
 pub(crate) fn reduce(values: &[f64], start: f64, term: impl Fn(f64) -> f64, join: impl Fn(&mut f64, f64)) -> f64 {
-    let (mut lanes, mut all, (whole, rest)) = ([start; 8], start, values.as_chunks::<8>());
-    for values in whole {
-        (0..8).for_each(|lane| join(&mut lanes[lane], term(values[lane])));
+    let (mut all, (whole, rest)) = (start, values.as_chunks::<16>());
+    if !whole.is_empty() {
+        let mut lanes = [start; 16];
+        for values in whole {
+            (0..16).for_each(|lane| join(&mut lanes[lane], term(values[lane])));
+        }
+        // Hidden, or else the compiler would choose narrow vectors for the loop above, to suit the one below.
+        let mut lanes = std::hint::black_box(lanes);
+        for half in [8, 4, 2, 1] {
+            for lane in 0..half {
+                let other = lanes[lane + half];
+                join(&mut lanes[lane], other);
+            }
+        }
+        all = lanes[0];
     }
-    lanes.into_iter().chain(rest.iter().copied().map(term)).for_each(|part| join(&mut all, part));
+    rest.iter().for_each(|&value| join(&mut all, term(value)));
     all
 }
 

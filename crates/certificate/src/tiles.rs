@@ -8,7 +8,7 @@ use freewheel_groundwater::{
     Tile,
     tile::{
         Withdrawals,
-        balances::{ABOVE, BATCH, Balances, Batched, Heads, Losses, OWN},
+        balances::{ABOVE, BATCH, Balances, Batched, Heads, Losses, OWN, places},
     },
 };
 use freewheel_model::{Patch, groundwater::FREEBOARD, kind::Rounded};
@@ -16,7 +16,8 @@ use multiversion::multiversion;
 
 use crate::{
     Equations, Levels,
-    flows::{FlowRows, FlowSums},
+    flows::{EntrySums, FlowRows, FlowSums},
+    parts::{Bodies, InLanes},
     rows::{Rows, linear_rounding},
     sums::{self, Sums, lower, raise, reduce},
 };
@@ -43,42 +44,43 @@ impl Equations {
 }
 
 impl Tiled<'_> {
-    pub fn sums(self, rows: &Rows) -> (Sums, Option<FlowSums>) {
-        let (mut sums, mut flows) = (Sums::default(), FlowSums::default());
+    /// With the bodies of water and their budgets, if it `has_parts`.
+    pub fn sums(self, rows: &Rows, has_parts: bool) -> (Sums, Option<FlowSums>, Option<Bodies>) {
+        let (mut sums, mut flows, mut found) = (Sums::default(), FlowSums::default(), Box::new(Found::EMPTY));
         let (mut equations, mut near, mut room) = (None, Vec::new(), Vec::new());
         let heads = Heads { own: rows.own, outside: rows.outside, freeboard: FREEBOARD };
+        let mut budgets = has_parts.then(|| InLanes::new(Bodies::of_stacks(rows, self.tile, heads)));
         self.tile.for_each_balance(self.withdrawals, self.rhs, heads, |batch| {
-            let columns = residuals(batch, rows.underflow);
+            find_residuals(batch, rows.underflow, &mut found);
+            let Found { rhs, largest, residuals, roundings, entries } = &*found;
+            let columns = [rhs, &batch.heads[OWN], &batch.entries[OWN], largest, residuals, roundings];
             let id_of = |at: usize| self.patch.ids.at(batch.points[at] as usize);
-            sums::include(&mut sums, id_of, columns.each_ref().map(|column| &column[..batch.len]));
-            include_flows(&mut flows, batch);
+            sums::include(&mut sums, id_of, columns.map(|column| &column[..batch.len]));
+            include_flows(&mut flows, batch, entries);
+            budgets.iter_mut().for_each(|budgets| budgets.include(batch));
             if self.patch.terms.is_none() {
                 return;
             }
-            if let Some(terms) = &batch.terms {
-                let failing = terms.falls_short.iter().zip(&batch.has_terms).take(batch.len);
-                sums.failing_cells +=
-                    failing.map(|(&falls_short, &has_terms)| u64::from(falls_short & has_terms)).sum::<u64>();
+            if let Some(terms) = batch.terms() {
+                sums.failing_cells += u64::from(terms.falls_short.bits().count_ones());
                 sums.levels.include_supply(least_rain(batch, terms));
             }
-            let [may_trickle, is_doubtful] = doubts(batch, sums.levels);
-            if is_doubtful[..batch.len].contains(&true) {
-                for at in (0..batch.len).filter(|&at| is_doubtful[at]) {
-                    let (rhs, may_trickle) = (batch.rhs[at], may_trickle[at]);
-                    let row = batch.points[at] as usize;
-                    // Most blocks have no such row, and a patch keeps what its first cursor has worked out.
-                    let equation = equations.get_or_insert_with(|| self.patch.equations()).at(row);
-                    near.clear();
-                    near.extend(equation.columns.iter().map(|&column| rows.x(column)));
-                    sums.levels.include(row, equation, rhs, &near, &mut room);
-                    if may_trickle && equation.nonlinear.is_some_and(|(kind, it)| kind.is_at_rest(it, &near)) {
-                        sums.trickle.include(columns[4][at]);
-                    }
+            let [may_trickle, may_tell] = doubts(batch, entries, sums.levels);
+            for at in places(may_trickle | may_tell).take_while(|&at| at < batch.len) {
+                let row = batch.points[at] as usize;
+                // Most blocks have no such row, and a patch keeps what its first cursor has worked out.
+                let equation = equations.get_or_insert_with(|| self.patch.equations()).at(row);
+                near.clear();
+                near.extend(equation.columns.iter().map(|&column| rows.x(column)));
+                sums.levels.include(row, equation, batch.rhs[at], &near, &mut room);
+                if may_trickle >> at & 1 == 1 && equation.nonlinear.is_some_and(|(kind, it)| kind.is_at_rest(it, &near))
+                {
+                    sums.trickle.include(residuals[at]);
                 }
             }
         });
         Levels::end_block(&mut sums);
-        (sums, Some(flows))
+        (sums, Some(flows), budgets.map(InLanes::finish))
     }
 
     /// At these heads, or at 0.
@@ -87,37 +89,52 @@ impl Tiled<'_> {
     }
 }
 
-/// The fields of each [`Row`](sums::Row) after its id.
-#[multiversion(targets("x86_64+avx2"))]
-fn residuals(batch: &Balances, underflow: f64) -> [Batched<f64>; 6] {
-    let (mut rhs, [mut largest, mut residuals, mut roundings]) = (batch.rhs, [[0.0; BATCH]; 3]);
-    let mut are_finite = [true; BATCH];
+/// The fields of each [`Row`](sums::Row) that a batch does not have.
+struct Found {
+    rhs: Batched<f64>,
+    largest: Batched<f64>,
+    residuals: Batched<f64>,
+    roundings: Batched<f64>,
+    entries: EntrySums,
+}
+
+impl Found {
+    const EMPTY: Self = {
+        let zeros = Batched::of(0.0);
+        Self { rhs: zeros, largest: zeros, residuals: zeros, roundings: zeros, entries: EntrySums::EMPTY }
+    };
+}
+
+#[multiversion(targets("x86_64+avx512f+avx512vl+avx512bw+avx512dq", "x86_64+avx2"))]
+fn find_residuals(batch: &Balances, underflow: f64, found: &mut Found) {
     for at in 0..BATCH {
-        let (mut residual, mut magnitude, mut count) = (rhs[at], rhs[at].abs(), 0.0);
-        for (entries, heads) in batch.entries.iter().zip(&batch.heads) {
-            let term = entries[at] * heads[at];
-            (residual, magnitude, count) =
-                (residual - term, magnitude + term.abs(), count + f64::from(entries[at] != 0.0));
-            raise(&mut largest[at], entries[at].abs());
-            are_finite[at] &= heads[at].is_finite();
+        let (rhs, mut largest, mut entries) = (batch.rhs[at], 0.0, [0.0; 3]);
+        let (mut residual, mut magnitude) = (rhs, rhs.abs());
+        for entry in 0..7 {
+            let (entry, head) = (batch.entries[entry][at], batch.heads[entry][at]);
+            (residual, magnitude) = (residual - entry * head, magnitude + (entry * head).abs());
+            raise(&mut largest, entry.abs());
+            entries = EntrySums::with(entries, entry);
         }
-        (residuals[at], roundings[at]) = (residual, linear_rounding(count, magnitude, residual, underflow));
+        found.entries.set(at, entries);
+        (found.rhs[at], found.largest[at], found.residuals[at]) = (rhs, largest, residual);
+        found.roundings[at] = linear_rounding(entries[0], magnitude, residual, underflow);
     }
-    if let Some(terms) = &batch.terms {
-        for at in 0..BATCH {
-            // A kind might overlook a NaN, as `max` does.
-            let residual = Rounded::exact(if are_finite[at] { rhs[at] } else { f64::NAN }) - terms.value[at];
-            let of_zero = Rounded::exact(rhs[at]) - terms.value_at_zero[at];
-            let (linear, of_terms) =
-                ((rhs[at], residuals[at], roundings[at]), (of_zero.least_size(), residual.value(), residual.error()));
-            (rhs[at], residuals[at], roundings[at]) = if batch.has_terms[at] { of_terms } else { linear };
-        }
+    let Some(terms) = batch.terms() else { return };
+    for at in 0..BATCH {
+        // A kind might overlook a NaN, as `max` does.
+        let are_finite = (0..7).fold(true, |all, entry| all & batch.heads[entry][at].is_finite());
+        let rhs = batch.rhs[at];
+        let residual = Rounded::exact(if are_finite { rhs } else { f64::NAN }) - terms.value[at];
+        let of_zero = Rounded::exact(rhs) - terms.value_at_zero[at];
+        let linear = (rhs, found.residuals[at], found.roundings[at]);
+        let of_terms = (of_zero.least_size(), residual.value(), residual.error());
+        (found.rhs[at], found.residuals[at], found.roundings[at]) = if batch.has_terms[at] { of_terms } else { linear };
     }
-    [rhs, batch.heads[OWN], batch.entries[OWN], largest, residuals, roundings]
 }
 
 /// Of the wet cells with terms that are at the top of their columns and have any. What else a cell trades counts too, as its storage does.
-#[multiversion(targets("x86_64+avx2"))]
+#[multiversion(targets("x86_64+avx512f+avx512vl+avx512bw+avx512dq", "x86_64+avx2"))]
 fn least_rain(batch: &Balances, terms: &Losses) -> f64 {
     let mut rains = [0.0; BATCH];
     for (at, rain) in rains.iter_mut().enumerate() {
@@ -127,36 +144,40 @@ fn least_rain(batch: &Balances, terms: &Losses) -> f64 {
     reduce(&rains[..batch.len], f64::INFINITY, identity, lower)
 }
 
-/// Which rows may be at rest, and which must be read one by one, for that or for what they may show of free levels.
-#[multiversion(targets("x86_64+avx2"))]
-fn doubts(batch: &Balances, levels: Levels) -> [Batched<bool>; 2] {
-    let ([mut may_trickle, mut is_doubtful], is_known) =
-        ([[false; BATCH]; 2], levels.has_unfed_cell && levels.has_closed_face);
+/// The rows that must be read one by one: those that may be at rest, and those that may change what is known of free levels.
+///
+/// [`Levels::include`] can learn three things of a row. A *closed face* takes a closed side. An *unfed cell* takes a dry one on a support, or
+/// a supply of 0. A row has a *supply* only if no face ties it to an earlier one, and that is never less than its bound here. It is forgotten
+/// once any cell is unfed, and [`least_rain`] has taken it in if the cell is fed.
+#[multiversion(targets("x86_64+avx512f+avx512vl+avx512bw+avx512dq", "x86_64+avx2"))]
+fn doubts(batch: &Balances, entries: &EntrySums, levels: Levels) -> [u128; 2] {
+    let [mut may_trickle, mut may_tell] = [Batched::of(false); 2];
     let has_face = |entry: usize, at: usize| batch.entries[entry][at] != 0.0;
-    for (at, is_doubtful) in is_doubtful.iter_mut().enumerate() {
-        *is_doubtful = !(is_known | has_face(ABOVE, at) | has_face(ABOVE - 1, at) & batch.has_own_west[at]);
+    let faintest = levels.faintest_supply.unwrap_or(f64::NAN);
+    let may_be_fainter = |bound: f64| !levels.has_unfed_cell & !(bound >= faintest);
+    for at in 0..BATCH {
+        let is_tied = has_face(ABOVE, at) | has_face(ABOVE - 1, at) & batch.has_own_west[at];
+        let is_held = entries.sums[at] > 0.5 * entries.sizes[at];
+        let of_rhs = batch.rhs[at].abs();
+        may_tell[at] = !is_tied & may_be_fainter(if is_held { f64::INFINITY } else { of_rhs });
     }
-    if let Some(terms) = &batch.terms {
+    if let Some(terms) = batch.terms() {
         for at in 0..BATCH {
-            let may_be_first_closed = terms.has_closed_side & !levels.has_closed_face & !terms.is_awash[at];
-            let is_fed = (batch.rhs[at] > 0.0) & terms.is_wet[at] & !may_be_first_closed;
-            let says_nothing = is_known | is_fed | terms.is_awash[at] & (levels.has_unfed_cell | has_face(ABOVE, at));
-            may_trickle[at] = batch.has_terms[at] & (batch.rhs[at] == 0.0) & terms.may_be_at_rest[at];
-            is_doubtful[at] =
-                may_trickle[at] | batch.has_terms[at] & !says_nothing | !batch.has_terms[at] & is_doubtful[at];
+            let (rhs, has_terms) = (batch.rhs[at], batch.has_terms[at]);
+            let is_fed = (rhs > 0.0) & terms.is_wet[at];
+            let bound = if rhs + terms.past[at] == 0.0 { 0.0 } else { rhs.abs() };
+            let of_terms = !levels.has_closed_face & terms.has_closed_side[at]
+                | !levels.has_unfed_cell & !terms.is_wet[at] & terms.has_support[at]
+                | !has_face(ABOVE, at) & !is_fed & may_be_fainter(bound);
+            may_trickle[at] = has_terms & (rhs == 0.0) & terms.may_be_at_rest[at];
+            may_tell[at] = has_terms & of_terms | !has_terms & may_tell[at];
         }
     }
-    [may_trickle, is_doubtful]
+    [may_trickle.bits(), may_tell.bits()]
 }
 
-#[multiversion(targets("x86_64+avx2"))]
-fn include_flows(flows: &mut FlowSums, batch: &Balances) {
-    let mut rows = FlowRows::new(batch.len, &batch.rhs, &batch.heads[OWN]);
-    for at in 0..BATCH {
-        for entries in &batch.entries {
-            rows.add_entry(at, entries[at]);
-        }
-    }
-    let of_terms = batch.terms.as_ref().map(|terms| (&batch.has_terms, &terms.outer_loss, &terms.start));
-    flows.include(&rows, of_terms);
+#[multiversion(targets("x86_64+avx512f+avx512vl+avx512bw+avx512dq", "x86_64+avx2"))]
+fn include_flows(flows: &mut FlowSums, batch: &Balances, entries: &EntrySums) {
+    let rows = FlowRows { len: batch.len, rhs: &batch.rhs, heads: &batch.heads[OWN], entries };
+    flows.include(&rows, batch.terms().map(|terms| (&*batch.has_terms, &*terms.outer_loss, &*terms.start)));
 }

@@ -88,6 +88,18 @@ fn head(seed: u64, kind: u32, [y, x, layer]: [f64; 3]) -> f64 {
 fn assert_agree(name: &str, found: &Value, expected: &Value, scale: f64) {
     const SUMS: [&str; 9] =
         ["small", "middling", "large", "imbalance", "turnover", "grain", "gain", "allowance", "total"];
+    const OF_BUDGETS: [&str; 9] = [
+        "falling",
+        "rising",
+        "at_stake",
+        "most_taken",
+        "most_given",
+        "most_leaked",
+        "saturated",
+        "most_spilt",
+        "trapped",
+    ];
+    let is_sum = |key: &str| SUMS.contains(&key) || OF_BUDGETS.contains(&key);
     match (found, expected) {
         (Value::Object(found), Value::Object(expected)) if found.len() == expected.len() => {
             expected.iter().for_each(|(key, value)| assert_agree(&format!("{name}.{key}"), &found[key], value, scale));
@@ -95,7 +107,7 @@ fn assert_agree(name: &str, found: &Value, expected: &Value, scale: f64) {
         (Value::Array(found), Value::Array(expected)) if found.len() == expected.len() => {
             found.iter().zip(expected).for_each(|(found, expected)| assert_agree(name, found, expected, scale));
         }
-        (Value::Number(found), Value::Number(expected)) if name.split('.').any(|key| SUMS.contains(&key)) => {
+        (Value::Number(found), Value::Number(expected)) if name.split('.').any(is_sum) => {
             let [found, expected] = [found, expected].map(|number| number.as_f64().unwrap());
             let cancels = name.ends_with("imbalance") || name.ends_with("gain");
             let limit = 1e-12 * if cancels { scale } else { expected };

@@ -31,6 +31,15 @@ impl Grip {
         self.moment += other.moment;
     }
 
+    #[inline(always)]
+    pub fn amounts(self) -> [f64; 3] {
+        [self.firm, self.room, self.moment]
+    }
+
+    pub fn of_amounts([firm, room, moment]: [f64; 3]) -> Self {
+        Self { firm, room, moment }
+    }
+
     pub fn is_firm(&self) -> bool {
         self.firm > 0.0
     }

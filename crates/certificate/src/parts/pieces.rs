@@ -67,6 +67,7 @@ impl Pieces {
         let mut inner = Vec::from_iter((0..all.len()).filter(|&label| places[label].is_none() && fault(label) > 0.0));
         inner.sort_by(|&one, &other| fault(other).total_cmp(&fault(one)));
         budgets.extend(inner.into_iter().take(MOST_REPORTED).map(|label| all[label]));
+        budgets.iter_mut().for_each(|it| it.first_row = it.first_row.map(|point| patch.ids.at(point as usize)));
         Self { budgets, borders, spills }
     }
 

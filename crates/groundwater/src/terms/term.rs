@@ -162,6 +162,7 @@ impl Term {
     }
 
     /// The most that it can give as the head falls, if it is a boundary or storage.
+    #[inline(always)]
     pub fn most_given(self) -> f64 {
         match self {
             Self::Boundary { conductance, stage, floor, .. } if conductance > 0.0 && floor < stage => {

@@ -21,6 +21,8 @@ mod links;
 mod lists;
 mod relisting;
 mod rows;
+mod runs;
+mod stacks;
 
 use std::ops::Range;
 
@@ -32,6 +34,7 @@ use freewheel_numerics::Slab;
 pub use links::Links;
 pub use lists::*;
 pub use rows::{Equation, Rows};
+pub use stacks::Stacks;
 
 use crate::{
     Exchange, Packed, Reservoir,

@@ -224,7 +224,7 @@ impl TileRows {
 
     /// About the sum of the squares of the entries in each `group` of the own rows. A column counts whole in each that it meets.
     pub(super) fn squares(&self, own_rows: usize, group: usize) -> Vec<f64> {
-        let (of_columns, first_points) = (self.tile.squares_by_column(own_rows), &*self.tile.columns.first_points);
+        let (of_columns, first_points) = (self.tile.squares_by_column(), &*self.tile.columns.first_points);
         let columns = self.points.order.iter().map(|&it| (first_points[it as usize] as usize, of_columns[it as usize]));
         let (mut columns, mut last) = (columns.peekable(), 0.0);
         let sum = |first: usize| {

@@ -3,23 +3,27 @@
 //! Every number is, bit for bit, what [`Rows`](super::Rows) and [`Groundwater`](crate::terms::Groundwater) give one cell at a
 //! time: the flows are the same [terms](crate::terms::Term) in the same [`Rounded`] arithmetic, and are summed in the same order.
 
+mod band;
+mod batched;
 mod gathering;
+mod gauging;
+mod listed;
 mod losses;
 mod outer;
-mod selection;
 mod stiffness;
 
+pub use batched::{BATCH, Batched, places};
 use freewheel_numerics::kind::Rounded;
+pub use outer::{Extents, OuterTerms};
 
-pub const BATCH: usize = 128;
+use super::{Tile, Withdrawals};
+
 /// Places among a cell's seven entries: north, west, above, itself, below, east and south.
 pub const ABOVE: usize = 2;
 pub const OWN: usize = 3;
 
-pub type Batched<T> = [T; BATCH];
-
 /// Some own cells of one layer. Past their number, the arrays mean nothing.
-pub struct Balances {
+pub struct Balances<'a> {
     pub len: usize,
     pub points: Batched<u32>,
     pub rhs: Batched<f64>,
@@ -29,8 +33,9 @@ pub struct Balances {
     /// Whether the place to its west is the block's own.
     pub has_own_west: Batched<bool>,
     pub has_terms: Batched<bool>,
-    /// Absent if no cell of the batch has terms.
-    pub terms: Option<Box<Losses>>,
+    pub outer: OuterTerms<'a>,
+    has_any_terms: bool,
+    losses: Losses,
 }
 
 /// Of the cells that have terms. Each is named after what the kind says of a row.
@@ -44,10 +49,11 @@ pub struct Losses {
     pub may_be_at_rest: Batched<bool>,
     /// Its head is not under its bottom.
     pub is_wet: Batched<bool>,
-    /// It has no support, and on both sides of each of its faces the water is clear of the sill, and too deep for a cap.
-    pub is_awash: Batched<bool>,
-    /// At some face between two cells of the layer, it is not.
-    pub has_closed_side: bool,
+    pub has_support: Batched<bool>,
+    /// At some face to another cell of the layer, the water is not clear of the sill on both sides, or is shallow enough for a cap.
+    pub has_closed_side: Batched<bool>,
+    /// The `past` of its [store](crate::terms::Term::Store), or 0.
+    pub past: Batched<f64>,
 }
 
 /// The unknowns of a block, by point.
@@ -60,28 +66,47 @@ pub struct Heads<'a> {
     pub freeboard: f64,
 }
 
-impl Balances {
-    fn empty() -> Box<Self> {
-        let (zeros, noes) = ([0.0; BATCH], [false; BATCH]);
-        let (entries, heads) = ([zeros; 7], [zeros; 7]);
-        let (len, points) = (0, [0; BATCH]);
-        Box::new(Self { len, points, rhs: zeros, entries, heads, has_own_west: noes, has_terms: noes, terms: None })
+impl Heads<'_> {
+    /// It is 0 at any other point.
+    #[inline(always)]
+    pub(super) fn at(&self, point: u32) -> f64 {
+        let Self { own, outside, .. } = self;
+        *own.get(point as usize).or_else(|| outside.get(point as usize - own.len())).unwrap_or(&0.0)
     }
 }
 
-impl Losses {
-    fn empty() -> Box<Self> {
-        let (zeros, noes) = ([Rounded::default(); BATCH], [false; BATCH]);
-        Box::new(Self {
-            value: zeros,
-            value_at_zero: zeros,
-            outer_loss: zeros,
-            start: [0.0; BATCH],
+impl<'a> Balances<'a> {
+    fn empty(tile: &'a Tile, withdrawals: &'a Withdrawals) -> Box<Self> {
+        let (zeros, noes, nothing) = (Batched::of(0.0), Batched::of(false), Batched::of(Rounded::default()));
+        let losses = Losses {
+            value: nothing,
+            value_at_zero: nothing,
+            outer_loss: nothing,
+            start: zeros,
             falls_short: noes,
             may_be_at_rest: noes,
             is_wet: noes,
-            is_awash: noes,
-            has_closed_side: false,
+            has_support: noes,
+            has_closed_side: noes,
+            past: zeros,
+        };
+        Box::new(Self {
+            len: 0,
+            points: Batched::of(0),
+            rhs: zeros,
+            entries: [zeros; 7],
+            heads: [zeros; 7],
+            has_own_west: noes,
+            has_terms: noes,
+            outer: OuterTerms::new(tile, withdrawals),
+            has_any_terms: false,
+            losses,
         })
+    }
+
+    /// Absent if no cell of the batch has terms.
+    #[inline(always)]
+    pub fn terms(&self) -> Option<&Losses> {
+        self.has_any_terms.then_some(&self.losses)
     }
 }

@@ -2,50 +2,61 @@
 
 use multiversion::multiversion;
 
-use super::selection::Run;
-use crate::tile::{Role, Tile};
+use crate::tile::{Role, Tile, runs::Run};
+
+/// So many items of a list are read at a time.
+const CHUNK: usize = 2048;
 
 impl Tile {
-    /// For each column, about the sum of the squares of its cells' entries. It means nothing unless they are among so many own points.
-    pub fn squares_by_column(&self, own_points: usize) -> Vec<f64> {
-        let count = self.columns.len();
-        let runs = Run::all(self, &self.columns.beside(), 0..count, own_points);
+    /// For each column, about the sum of the squares of its cells' entries.
+    pub fn squares_by_column(&self) -> Vec<f64> {
+        let (count, runs) = (self.columns.len(), Vec::from_iter(self.columns.runs(self.columns.rows())));
         let zeros = vec![0.0; runs.iter().map(|run| run.columns.len()).max().unwrap_or(0)];
-        let (mut squares, mut upward) = (vec![0.0; count], vec![0.0; count]);
-        for cells in (0..self.layers).map(|layer| self.layer(layer)) {
-            let [east, south, below] = [&self.east, &self.south, &self.below].map(|faces| faces.part(cells.clone()));
-            let (roles, elastic) = (&self.roles[cells.clone()], self.storage.as_ref().map(|it| &it.elastic[cells]));
-            for run @ Run { columns, .. } in &runs {
+        let (mut squares, mut upward, mut rooms) = (vec![0.0; count], vec![0.0; count], [const { Vec::new() }; 4]);
+        for first in (0..self.layers).map(|layer| self.layer(layer).start) {
+            for Run { columns, north, .. } in &runs {
+                let (cells, [a, b, c, d]) = (first + columns.start..first + columns.end, &mut rooms);
+                // Where a column has none to its west, the one before it has none to its east. The first has its own for that.
+                let across = self.east.read(cells.start.saturating_sub(1)..cells.end, a);
                 let links = [
-                    run.neighbours(0).map_or(&zeros[..], |north| &south[north]),
-                    run.neighbours(1).map_or(&zeros[..], |west| &east[west]),
-                    &east[columns.clone()],
-                    &south[columns.clone()],
-                    &below[columns.clone()],
-                    elastic.map_or(&zeros[..], |elastic| &elastic[columns.clone()]),
+                    north.map_or(&zeros[..], |it| self.south.read(first + it..first + it + cells.len(), b)),
+                    across,
+                    &across[across.len() - cells.len()..],
+                    self.south.read(cells.clone(), c),
+                    self.below.read(cells.clone(), d),
+                    self.storage.as_ref().map_or(&zeros[..], |it| &it.elastic[cells.clone()]),
                 ];
-                add_squares(
-                    &mut squares[columns.clone()],
-                    &mut upward[columns.clone()],
-                    &roles[columns.clone()],
-                    links,
-                );
+                add_squares(&mut squares[columns.clone()], &mut upward[columns.clone()], &self.roles[cells], links);
             }
         }
-        let pores = self.tables.iter().flat_map(|table| (0..).zip(table.pores.iter().copied()));
-        let lists = [(&self.held.cell, &self.held.weight), (&self.fixed_faces.cell, &self.fixed_faces.conductance)];
-        let lists = lists.into_iter().chain([&self.leaks, &self.boundaries].map(|it| (&it.cell, &it.conductance)));
         let mut outward = upward;
         outward.fill(0.0);
-        let listed = lists.flat_map(|(cells, conductances)| cells.iter().copied().zip(conductances.iter()));
-        listed.chain(pores).for_each(|(cell, conductance)| outward[(cell % count as u32) as usize] += conductance);
+        for table in &self.tables {
+            outward.iter_mut().zip(&*table.pores).for_each(|(outward, pores)| *outward += pores);
+        }
+        let lists = [(&self.held.cell, &self.held.weight), (&self.fixed_faces.cell, &self.fixed_faces.conductance)];
+        for (cells, conductances) in
+            lists.into_iter().chain([&self.leaks, &self.boundaries].map(|it| (&it.cell, &it.conductance)))
+        {
+            let mut layer = self.layer(0);
+            for (cells, first) in cells.chunks(CHUNK).zip((0..).step_by(CHUNK)) {
+                for (&cell, conductance) in
+                    cells.iter().zip(conductances.read(first..first + cells.len(), &mut rooms[0]))
+                {
+                    if cell as usize >= layer.end {
+                        layer = self.layer(cell as usize / count);
+                    }
+                    outward[cell as usize - layer.start] += conductance;
+                }
+            }
+        }
         squares.iter_mut().zip(outward).for_each(|(square, outward)| *square = (square.sqrt() + outward).powi(2));
         squares
     }
 }
 
 /// `upward` is each column's conductance to the cell above, and is left as that for the next layer.
-#[multiversion(targets("x86_64+avx2"))]
+#[multiversion(targets("x86_64+avx512f+avx512vl+avx512bw+avx512dq", "x86_64+avx2"))]
 fn add_squares(squares: &mut [f64], upward: &mut [f64], roles: &[u8], links: [&[f64]; 6]) {
     let (n, [north, west, east, south, below, elastic]) = (squares.len(), links);
     let (north, west, east, south) = (&north[..n], &west[..n], &east[..n], &south[..n]);
