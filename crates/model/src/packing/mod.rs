@@ -39,10 +39,10 @@ impl From<Bytes> for Packed {
 
 impl Packed {
     pub fn new(plain: Bytes) -> Self {
-        let (groups, tail) = plain.as_chunks::<GROUP_BYTES>();
+        let (groups, tail) = (plain.as_chunks().0.as_chunks().0, plain.as_chunks::<GROUP_BYTES>().1);
         let pack = |stride: usize, capacity: usize| {
             let mut bytes = Vec::with_capacity(capacity);
-            groups.iter().step_by(stride).for_each(|group| group::pack(group.as_chunks().0, &mut bytes));
+            groups.iter().step_by(stride).for_each(|group| group::pack(group, &mut bytes));
             bytes
         };
         let share = pack(SAMPLE_STRIDE, 0).len() as f64 / (groups.len().div_ceil(SAMPLE_STRIDE) * GROUP_BYTES) as f64;

@@ -33,6 +33,8 @@ pub(super) struct Band<'a> {
     pub layer: usize,
     pub rows: Range<u32>,
     pub columns: Range<usize>,
+    /// About those of its inner rows.
+    pub own_points: Range<usize>,
     pub roles: Sheet<u8>,
     /// The point of each column's highest active cell that is not above the layer.
     pub points: Sheet<u32>,
@@ -74,8 +76,19 @@ impl<'a> Band<'a> {
         let (rows, starts) = (tile.columns.rows(), &*tile.columns.starts);
         let start_of = |row: u32| starts[(row.clamp(rows.start, rows.end) - rows.start) as usize] as usize;
         let (roles, points, are_wanted, places, pieces, ends) = Default::default();
-        let mut band =
-            Self { tile, layer: 0, rows: 0..0, columns: 0..0, roles, points, are_wanted, places, pieces, ends };
+        let mut band = Self {
+            tile,
+            layer: 0,
+            rows: 0..0,
+            columns: 0..0,
+            own_points: 0..0,
+            roles,
+            points,
+            are_wanted,
+            places,
+            pieces,
+            ends,
+        };
         let (mut first, mut runs) = (rows.start, Vec::new());
         while first < rows.end {
             let is_enough = |&end: &u32| start_of(end) - start_of(first) >= LEAST_COLUMNS;
@@ -85,6 +98,9 @@ impl<'a> Band<'a> {
             band.rows = first..end;
             band.columns = start_of(first.saturating_sub(1))..start_of(end.saturating_add(1));
             band.points.copy(&tile.columns.first_points[band.columns.clone()]);
+            let inner = &tile.columns.first_points[start_of(first)..start_of(end)];
+            let mut own = inner.iter().map(|&point| point as usize).filter(|&point| point < own_points);
+            band.own_points = own.next().unwrap_or(0)..own.next_back().unwrap_or(0);
             for layer in 0..tile.layers {
                 band.enter(layer, own_points as u32);
                 band.deal(&runs);
@@ -100,6 +116,10 @@ impl<'a> Band<'a> {
     pub fn cells(&self) -> Range<usize> {
         let first = self.tile.layer(self.layer).start;
         first + self.columns.start..first + self.columns.end
+    }
+
+    pub fn batches(&self) -> usize {
+        self.ends.len()
     }
 
     pub fn selections(&self) -> impl Iterator<Item = Selection<'_>> {

@@ -4,6 +4,7 @@ use multiversion::multiversion;
 
 use super::{
     ABOVE, BATCH, Balances, Batched, Heads, OWN,
+    ahead::Ahead,
     band::{Band, Selection, Sheet, Side},
     losses::Ledger,
     outer::add_to_diagonals,
@@ -25,7 +26,7 @@ impl Tile {
     /// Calls `visit` until it has had every own cell. The tile must be an aquifer's own, and not a matrix's.
     pub fn for_each_balance(&self, withdrawals: &Withdrawals, rhs: &[f64], x: Heads, mut visit: impl FnMut(&Balances)) {
         let (mut batch, mut ledger) = (Balances::empty(self, withdrawals), Ledger::new(self, x.freeboard));
-        let (mut sheets, mut last_rows) = (Sheets::default(), None);
+        let (mut sheets, mut ahead, mut last_rows) = (Sheets::default(), Ahead::default(), None);
         Band::for_each(self, x.own.len(), |band| {
             if last_rows.replace(band.rows.clone()) != Some(band.rows.clone()) {
                 sheets.upward.room(band.columns.len()).fill(0.0);
@@ -33,12 +34,15 @@ impl Tile {
             sheets.enter(band, x);
             batch.outer.enter(band);
             ledger.enter(band);
+            ahead.plan(band, [rhs, x.own], 2 * band.batches());
             for cells in band.selections() {
+                ahead.fetch();
                 gather(band, &sheets, &cells, rhs, x.own, &mut batch);
                 add_to_diagonals(&batch.outer, &mut batch.entries[OWN]);
                 if batch.has_any_terms {
                     ledger.sum(&cells, &mut batch);
                 }
+                ahead.fetch();
                 visit(&batch);
             }
             carry_down(band.roles.values(), sheets.below.values(), sheets.upward.room(band.columns.len()));

@@ -1,5 +1,7 @@
 //! The items that one of a tile's lists has for the cells of a batch, each at its cell's place.
 
+use freewheel_numerics::prefetch;
+
 use super::{BATCH, Batched, band::Selection, places};
 use crate::{Packed, terms::Term, tile::runs::count_while};
 
@@ -90,6 +92,12 @@ impl<'a, const FIELDS: usize> Listed<'a, FIELDS> {
     fn spread(&mut self, start: usize, cells: &[u32], batch: &Selection) {
         let (mut rooms, items) = (self.rooms.iter_mut(), start..start + cells.len());
         let values = self.fields.map(|it| &it.read(items.clone(), rooms.next().expect("each has one"))[..cells.len()]);
+        // The next batch has about as many items.
+        let next = items.end..items.end + items.len();
+        let ahead = self.fields.iter().map(|field| field.memory_of(&next));
+        let listed = bytemuck::cast_slice(&self.cells[next.start..next.end.min(self.cells.len())]);
+        ahead.chain([listed]).for_each(|bytes| bytes.iter().step_by(64).for_each(|byte| prefetch(byte)));
+        let (first_cell, places) = (batch.cells.start, batch.places);
         let (mut last, mut depth, mut rounds) = (u32::MAX, 0, &mut self.rounds[..0]);
         for (item, &cell) in cells.iter().enumerate() {
             (last, depth) = (cell, std::hint::select_unpredictable(cell == last, depth + 1, 0));
@@ -101,8 +109,7 @@ impl<'a, const FIELDS: usize> Listed<'a, FIELDS> {
                 rounds[depth].presence = Presence::NONE;
             }
             // The item of a cell that is in no batch lands beyond the last place.
-            let (round, at) =
-                (&mut rounds[depth], usize::from(batch.places[cell as usize - batch.cells.start]).min(BATCH));
+            let (round, at) = (&mut rounds[depth], usize::from(places[cell as usize - first_cell]).min(BATCH));
             round.presence.flags.0[at] = true;
             for (field, values) in round.fields.iter_mut().zip(values) {
                 field.0[at] = values[item];

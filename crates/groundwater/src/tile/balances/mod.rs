@@ -3,6 +3,7 @@
 //! Every number is, bit for bit, what [`Rows`](super::Rows) and [`Groundwater`](crate::terms::Groundwater) give one cell at a
 //! time: the flows are the same [terms](crate::terms::Term) in the same [`Rounded`] arithmetic, and are summed in the same order.
 
+mod ahead;
 mod band;
 mod batched;
 mod gathering;
