@@ -12,6 +12,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [lab.md](lab.md) | Three sites on one computer |
 | [full-size.md](full-size.md) | Two billion unknowns: each bottleneck in the order found |
 | [tally-in-lanes.md](tally-in-lanes.md) | Tallying a tile many rows at a time, to the same bits |
+| [tally-of-real-ground.md](tally-of-real-ground.md) | Lists of boundaries and bodies of water in lanes, and why each row keeps its bits |
 | [around-the-sweeps.md](around-the-sweeps.md) | What set-up, the end, a warm start and a load wait for at full size |
 | [where-the-time-goes.md](where-the-time-goes.md) | Each phase of a night at full size: its tail, and what the machines did meanwhile |
 | [local-relaxation.md](local-relaxation.md) | Solving round the few columns that hold a block's residual |

@@ -66,7 +66,10 @@ impl Pieces {
         let borders = borders.filter(|(_, both)| both.iter().any(|runs| !runs.is_empty())).collect();
         let mut inner = Vec::from_iter((0..all.len()).filter(|&label| places[label].is_none() && fault(label) > 0.0));
         inner.sort_by(|&one, &other| fault(other).total_cmp(&fault(one)));
-        budgets.extend(inner.into_iter().take(MOST_REPORTED).map(|label| all[label]));
+        inner.truncate(MOST_REPORTED);
+        // Many faults are equal but for rounding, which should not decide their order.
+        inner.sort_unstable();
+        budgets.extend(inner.into_iter().map(|label| all[label]));
         budgets.iter_mut().for_each(|it| it.first_row = it.first_row.map(|point| patch.ids.at(point as usize)));
         Self { budgets, borders, spills }
     }
