@@ -147,7 +147,7 @@ fn a_step_repeats_only_if_its_stresses_its_length_and_its_changes_do() {
         let found =
             [Seals::Trusted, Seals::Checked].map(|seals| repeats(&model.layout().1, &changes, 0..6, seals).unwrap().0);
         assert_eq!(found[0], found[1]);
-        Vec::from_iter((0..).zip(&found[0]).filter_map(|(step, &repeats)| repeats.then_some(step)))
+        Vec::from_iter((0..).zip(&found[0]).filter_map(|(step, times)| times.as_ref().map(|_| step)))
     };
     let by_files = |it: &Model| it.write("recharge", &["time", "y", "x"], |at, _| RAIN[at / (SHAPE[1] * SHAPE[2])]);
     let in_one_chunk = |it: &Model| it.write("recharge", &["time"], |step, _| RAIN[step]);
@@ -174,5 +174,6 @@ fn a_chunk_that_has_broken_its_seal_repeats_nothing() {
     model.write("recharge", &["time", "y", "x"], |_, _| 1.0);
     let (_, layout) = model.layout();
     std::fs::write(model.folder.path().join("m.zarr/recharge/c/3/0/0"), "other").unwrap();
-    assert_eq!(repeats(&layout, &[], 2..5, Seals::Checked).unwrap().0, [true, false, false]);
+    let (found, _) = repeats(&layout, &[], 2..5, Seals::Checked).unwrap();
+    assert_eq!(Vec::from_iter(found.iter().map(Option::is_some)), [true, false, false]);
 }
