@@ -123,7 +123,7 @@ impl Cluster {
             }
             Output::Reply(_, reply) => self.answered(reply),
             Output::Check(_) | Output::Recheck(_) | Output::Remember(..) | Output::Drained | Output::StoreRolledBack => {}
-            Output::Commissions(_) | Output::Chores(_) | Output::Replicate(_) | Output::Ship(_) => {}
+            Output::Commissions(_) | Output::Chores(_) | Output::Replicate(_) | Output::SendBase { .. } | Output::Ship(_) => {}
             Output::StoreUnreadable(entry) => panic!("{entry}"),
         }
     }

@@ -182,6 +182,13 @@ pub enum Output {
         bytes: Bytes,
         mirror: Option<WorkerId>,
     },
+    /// A block's values, which are near those that it will soon [save](Self::Save) with this mirror. The driver may send some of
+    /// their bits ahead, and then has less to send.
+    SendBase {
+        block: freewheel_model::BlockId,
+        values: Bytes,
+        to: WorkerId,
+    },
     /// Answer [`Input::Loaded`], [`Input::Lost`] or [`Input::Unreadable`].
     Load(BlobName),
     /// Read a blob, and answer [`Input::Lost`] or [`Input::Unreadable`] unless it is sound.

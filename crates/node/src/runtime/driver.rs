@@ -335,6 +335,9 @@ impl Driver {
             }
             // The shelf itself tells the worker how these end.
             Output::Save { name, bytes, mirror } => detach(async move { services.save(name, bytes, mirror).await }),
+            Output::SendBase { block, values, to } => {
+                detach(async move { services.send_base(to, block, values).await })
+            }
             Output::Load(name) => detach(async move { services.shelf.load_for_worker(name).await }),
             Output::Check(name) => detach(async move { services.shelf.check(name).await }),
             Output::Recheck(name) => detach(async move { services.shelf.recheck(name).await }),

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use freewheel_model::Packed;
+use freewheel_model::{BlockId, Packed};
 use freewheel_protocol::{BlobName, MemoryStore, Outcome, Refusal, Transaction, WorkerId};
 
 use crate::{Result, etcd::Etcd, storage::Shelf, transport::Transport};
@@ -20,13 +20,20 @@ pub struct Services {
 impl Services {
     /// Writes a blob here and offers it to `mirror`, both at once. The bytes must match the name.
     pub async fn save(&self, name: BlobName, bytes: Bytes, mirror: Option<WorkerId>) -> Result<(), Refusal> {
-        let blob = self.shelf.pack(bytes).await;
+        let blob = self.shelf.pack(bytes.clone()).await;
+        let (save, whole) = (self.shelf.save(name, blob.clone()), blob);
         let offer = async {
-            if let Some(mirror) = mirror {
-                self.offer(mirror, name, Some(blob.clone())).await;
+            if let Some((mirror, transport)) = mirror.zip(self.transport.as_ref()) {
+                transport.carry(async move |transport| transport.offer_fresh(mirror, name, bytes, whole).await).await;
             }
         };
-        tokio::join!(self.shelf.save(name, blob.clone()), offer).0
+        tokio::join!(biased; save, offer).0
+    }
+
+    pub async fn send_base(&self, to: WorkerId, block: BlockId, values: Bytes) {
+        if let Some(transport) = &self.transport {
+            transport.carry(async move |transport| transport.send_base(to, block, values).await).await;
+        }
     }
 
     /// Best effort. Without `bytes`, the blob is taken from the shelf.

@@ -8,7 +8,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use freewheel_model::Packed;
+use freewheel_model::{BlockId, Hash, Packed};
 use freewheel_protocol::{BlobName, Refusal, WorkerId};
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -54,14 +54,20 @@ pub enum Ask {
     Fetch(BlobName),
     /// As an offer, but from another site, and so slow that it must hold up nothing else. It names the site that it is meant for.
     Shipment(BlobName, String),
+    /// Answered by `true`. The block's [base](super::bases) with this tag follows, and is answered by [`Arrived`].
+    Base(BlockId, Hash),
+    /// As an offer, but what follows is the blob's difference from the base with this tag. It is not wanted if that is missing.
+    Difference(BlobName, String, Hash),
 }
 
 #[derive(Serialize, Deserialize)]
-struct Arrived;
+pub(super) struct Arrived;
 
 pub struct Transfers {
     lanes: Mutex<HashMap<WorkerId, Arc<Lane>>>,
     offers: Mutex<HashSet<(WorkerId, BlobName)>>,
+    /// Those of them that came with their bytes.
+    fresh_offers: Mutex<HashSet<BlobName>>,
     arriving: Semaphore,
     queued: Semaphore,
     departing: Semaphore,
@@ -84,6 +90,7 @@ impl Transfers {
         Self {
             lanes: Mutex::default(),
             offers: Mutex::default(),
+            fresh_offers: Mutex::default(),
             arriving,
             queued: Semaphore::new(width * QUEUED_BYTES),
             departing,
@@ -109,9 +116,25 @@ impl Transfers {
 impl Transport {
     /// Without `bytes`, the blob is read from the shelf if the peer wants it.
     pub async fn offer(&self, to: WorkerId, name: BlobName, bytes: Option<Packed>) {
+        self.offer_from(to, name, bytes, None).await;
+    }
+
+    /// The same, where the `bytes` may be a difference from the `base` with some tag.
+    pub(super) async fn offer_from(&self, to: WorkerId, name: BlobName, bytes: Option<Packed>, base: Option<Hash>) {
         let offers = || self.transfers.offers.lock().unwrap();
         if offers().len() >= MAX_OFFERS || !offers().insert((to, name)) {
             return;
+        }
+        // The lead asks for a late copy to go elsewhere too. If it is late since this worker has much to send, that would
+        // only add to it.
+        let is_rivalled = || self.transfers.fresh_offers.lock().unwrap().contains(&name);
+        let is_fresh = bytes.is_some() && self.transfers.fresh_offers.lock().unwrap().insert(name);
+        if bytes.is_none() && is_rivalled() {
+            self.transfers.fresh.let_others_go().await;
+            if !is_rivalled() {
+                offers().remove(&(to, name));
+                return;
+            }
         }
         let lane = self.transfers.lane(to);
         // Beyond that limit an offer that must queue lets go of its bytes, so a stalled peer cannot fill the memory.
@@ -119,14 +142,42 @@ impl Transport {
         let bytes = bytes.filter(|_| room.is_some() || lane.slots.available_permits() > 0);
         let _slot = lane.slots.acquire().await;
         drop(room);
-        if let Err(error) = self.push(to, &lane, name, bytes).await {
+        let push = async {
+            let mut bytes = bytes;
+            if let Some((base, difference)) = base.and_then(|base| Some((base, bytes.take()?)))
+                && self.push(to, &lane, Ask::Difference(name, self.site.clone(), base), name, Some(difference)).await?
+            {
+                return Ok(true);
+            }
+            self.push(to, &lane, Ask::Offer(name, self.site.clone()), name, bytes).await
+        };
+        if let Err(error) = push.await {
             tracing::debug!("cannot copy {name:?} to {to}: {error}");
         }
         offers().remove(&(to, name));
+        if is_fresh {
+            self.transfers.fresh_offers.lock().unwrap().remove(&name);
+        }
     }
 
-    async fn push(&self, to: WorkerId, lane: &Lane, name: BlobName, bytes: Option<Packed>) -> io::Result<()> {
-        let (mut stream, wanted) = self.ask(to, lane, Ask::Offer(name, self.site.clone())).await?;
+    pub(super) async fn hand_over_base(&self, to: WorkerId, ask: Ask, base: &Packed) -> io::Result<()> {
+        let lane = self.transfers.lane(to);
+        let (mut stream, _) = self.ask(to, &lane, ask).await?;
+        deliver(&mut stream, base).await?;
+        lane.idle.lock().unwrap().push((Instant::now(), stream));
+        Ok(())
+    }
+
+    /// Returns whether it was wanted.
+    async fn push(
+        &self,
+        to: WorkerId,
+        lane: &Lane,
+        ask: Ask,
+        name: BlobName,
+        bytes: Option<Packed>,
+    ) -> io::Result<bool> {
+        let (mut stream, wanted) = self.ask(to, lane, ask).await?;
         if wanted {
             match bytes {
                 Some(blob) => self.transfers.fresh.take(blob.bytes.len(), deliver(&mut stream, &blob)).await?,
@@ -139,7 +190,7 @@ impl Transport {
             let _stored: bool = timeout(ANSWER_TIMEOUT, read_message(&mut stream)).await??;
         }
         lane.idle.lock().unwrap().push((Instant::now(), stream));
-        Ok(())
+        Ok(wanted)
     }
 
     pub async fn fetch(&self, from: WorkerId, name: BlobName) -> Result<Bytes, Refusal> {
@@ -193,7 +244,19 @@ impl Transport {
                         write_message(&mut stream, &self.shelf.save(name, blob).await.is_ok()).await?;
                     }
                 }
-                Ask::Shipment(..) | Ask::Fetch(_) if from.is_guest() => return Err(invalid("a guest may only offer")),
+                _ if from.is_guest() => return Err(invalid("a guest may only offer")),
+                Ask::Base(block, tag) => self.take_base(&mut stream, (from, block), tag).await?,
+                Ask::Difference(name, site, tag) => {
+                    let base = self.bases.take_received(from, name.block, tag);
+                    let base = base.filter(|_| site == self.site && !self.shelf.holds(&name));
+                    write_message(&mut stream, &base.is_some()).await?;
+                    if let Some(base) = base {
+                        let (difference, _room) = self.read_unchecked(&mut stream).await?;
+                        write_message(&mut stream, &Arrived).await?;
+                        let blob = self.shelf.pack(base.add(name, difference).await?).await;
+                        write_message(&mut stream, &self.shelf.save(name, blob).await.is_ok()).await?;
+                    }
+                }
                 Ask::Shipment(name, site) => self.take_shipment(&mut stream, name, &site).await?,
                 Ask::Fetch(name) => {
                     let _departure = self.transfers.departing.acquire().await;
@@ -213,6 +276,14 @@ impl Transport {
         stream: &mut (impl AsyncRead + Unpin),
         name: BlobName,
     ) -> io::Result<(Packed, SemaphorePermit<'_>)> {
+        let (blob, room) = self.read_unchecked(stream).await?;
+        Ok((verified(name, blob).await.map_err(invalid)?, room))
+    }
+
+    pub(super) async fn read_unchecked(
+        &self,
+        stream: &mut (impl AsyncRead + Unpin),
+    ) -> io::Result<(Packed, SemaphorePermit<'_>)> {
         let (length, plain_length) = (read_length(stream).await?, read_length(stream).await?);
         let room = self.transfers.arriving.acquire_many(length.min(ARRIVING_BYTES) as u32).await.map_err(invalid)?;
         let mut bytes = Vec::with_capacity(length.min(TRUSTED_BYTES));
@@ -230,7 +301,7 @@ impl Transport {
                 yield_now().await;
             }
         }
-        Ok((verified(name, Packed { bytes: bytes.into(), plain_length }).await.map_err(invalid)?, room))
+        Ok((Packed { bytes: bytes.into(), plain_length }, room))
     }
 }
 

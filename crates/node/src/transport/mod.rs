@@ -3,6 +3,7 @@
 //! Connections are opened when first needed. Frames to a peer have a connection to themselves, so that no blob is ever
 //! in their way. Nothing is resent or acknowledged here: the protocol does that, and knows what is still worth sending.
 
+mod bases;
 mod blobs;
 mod frames;
 mod introduction;
@@ -46,6 +47,7 @@ pub struct Transport {
     worker: mpsc::Sender<Input>,
     outboxes: Mutex<HashMap<WorkerId, Arc<frames::Outbox>>>,
     transfers: blobs::Transfers,
+    bases: bases::Bases,
     shipments: Mutex<shipments::Shipments>,
     carriers: tokio::runtime::Handle,
 }
@@ -85,6 +87,7 @@ impl Transport {
             worker,
             outboxes,
             transfers,
+            bases: bases::Bases::new(width),
             shipments: Mutex::default(),
             carriers,
         })

@@ -42,14 +42,14 @@ pub(crate) fn own_host() -> IpAddr {
     IpAddr::from([127, high, low, GIVEN.fetch_add(1, Ordering::Relaxed)])
 }
 
-struct Peer {
-    id: WorkerId,
-    transport: Arc<Transport>,
+pub(super) struct Peer {
+    pub id: WorkerId,
+    pub transport: Arc<Transport>,
     frames: mpsc::Receiver<Input>,
 }
 
 impl Peer {
-    fn new() -> Self {
+    pub fn new() -> Self {
         Self::of(&OURS.0, CLUSTER, WorkerId::at(([127, 0, 0, 1], 0).into()))
     }
 

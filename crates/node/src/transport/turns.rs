@@ -21,6 +21,11 @@ impl Turns {
         Self(Semaphore::new(at_once))
     }
 
+    /// Returns once all that are waiting now have had their turn.
+    pub async fn let_others_go(&self) {
+        timeout(LONGEST_WAIT, self.0.acquire()).await.ok();
+    }
+
     /// Runs the sending of so many bytes, once it is their turn.
     pub async fn take<T>(&self, bytes: usize, sending: impl Future<Output = T>) -> T {
         let mut sending = pin!(sending);

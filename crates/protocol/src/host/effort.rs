@@ -19,6 +19,8 @@ pub enum Effort {
     Begin,
     /// The same, as a successor.
     BeginLate,
+    /// Copying a block's values for its mirror, ahead of the end.
+    Base,
     Freeze,
     Tally,
     Other,
@@ -38,6 +40,7 @@ impl Task {
             Done::Begun(_) => Effort::Begin,
             Done::Stepped(it) if it.updates.iter().any(|update| update.channel == PART) => Effort::SetUp,
             Done::Froze(..) | Done::Held(..) => Effort::Freeze,
+            Done::TookBase(..) => Effort::Base,
             Done::Tallied(..) => Effort::Tally,
             _ => Effort::Other,
         };

@@ -5,6 +5,7 @@
 //! [`reporting`].
 //! Its units of each job are a [`troupe`], and the troupes take turns by [`fair_share`].
 
+mod base;
 mod commission;
 mod cut;
 mod doubts;
@@ -84,6 +85,7 @@ pub(crate) struct Host {
     commissions: Commissions,
     /// Blobs to be saved at the next poll, each perhaps with a mirror to copy it to.
     unsaved: Vec<(BlobName, Bytes, Option<WorkerId>)>,
+    unsent_bases: Vec<Output>,
     computing: Vec<Computing>,
     tasks_begun: u64,
     /// It does no more for a culprit that has a verdict here.
@@ -139,6 +141,7 @@ impl Host {
             made: BTreeMap::new(),
             commissions: Commissions::default(),
             unsaved: Vec::new(),
+            unsent_bases: Vec::new(),
             computing: Vec::new(),
             tasks_begun: 0,
             defects: Defects::default(),

@@ -31,6 +31,7 @@ pub fn express_threads(threads: usize) -> usize {
 impl Host {
     pub(super) fn hand_out(&mut self, now: Time, library: &Library, mailboxes: &mut Mailboxes, out: &mut Outputs) {
         self.wake = None;
+        self.unsent_bases.drain(..).for_each(|base| out.push(base));
         while self.computing.len() < self.threads {
             let Some(choice) = self.choose(now, library, mailboxes, out) else {
                 self.wake = self.running().map(|troupe| troupe.next_look(now)).min();

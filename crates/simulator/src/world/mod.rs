@@ -66,6 +66,8 @@ pub(crate) struct World {
     pub tasks: [u64; 2],
     /// How often a unit has made its part of the coarser matrix.
     pub set_ups: u64,
+    /// How many blocks have sent their mirrors a base.
+    pub bases: u64,
     /// What each recipe that has been sent makes, by dataset and then by block.
     pub recipes: BTreeMap<Bytes, Vec<Vec<Bytes>>>,
     pub sightings: Vec<Sighting>,
@@ -170,6 +172,7 @@ impl World {
             longest_fault: Duration::ZERO,
             tasks,
             set_ups,
+            bases: 0,
             recipes: BTreeMap::new(),
             sightings,
             story_can_go_on,

@@ -367,6 +367,8 @@ impl World {
                 self.schedule(took, node, Some(life), Happening::Input(Input::Computed(computed)));
             }
             Output::Save { name, bytes, mirror } => self.save(node, name, bytes, mirror.map(Node::of)),
+            // Blobs take no time on its network.
+            Output::SendBase { .. } => self.bases += 1,
             Output::Load(_) | Output::Check(_) | Output::Recheck(_) | Output::Copy { .. }
                 if !slot.disk.begin_reading(now) => {}
             Output::Load(name) => self.schedule(self.fleet.sync / 4, node, Some(life), Happening::Read(name)),

@@ -134,6 +134,17 @@ fn a_slow_host_sweeps_its_blocks_until_their_standbys_have_caught_up() {
     }
 }
 
+/// Each machine has 36 blocks, and takes 180 ms to sweep them.
+#[test]
+fn the_blocks_of_a_large_job_send_a_base_each_before_its_end() {
+    let bases = play(3, 4, BASIN, async |nights, _| {
+        let before = nights.simulation.world().bases;
+        nights.solve(2, None).await?;
+        Ok(nights.simulation.world().bases - before)
+    });
+    assert!((130..=150).contains(&bases), "{bases}");
+}
+
 /// `FREEWHEEL_STORMS=100` plays more.
 #[test]
 fn nights_with_standbys_are_certified_in_a_storm_while_machines_slow_by_turns() {
