@@ -1,7 +1,7 @@
 //! Sending most of a result before it is frozen (journal/the-critical-path.md).
 //!
 //! A block that is nearly done sends its mirror a *base*: the leading bits of its values. The frozen values then travel as
-//! their difference from that, in half the bytes. The mirror adds the two, and checks and syncs the whole blob like any other.
+//! their difference from that, in under half of the bytes. The mirror adds the two, and checks and syncs the whole blob like any other.
 //! So a base is never trusted, and one that is lost or stale costs only time.
 
 use std::{

@@ -9,7 +9,7 @@ use crate::notice::Aim;
 
 /// A block sends it once its residual is within this factor of having done its part. Sooner, more would be left to send at the
 /// end. Later, the bases would not have arrived by then.
-const NEARNESS: f64 = 40.0;
+const NEARNESS: f64 = 100.0;
 /// A worker that sweeps all its blocks sooner than this has so little to send that a base would save nothing.
 const SHORTEST_ROUND: Duration = Duration::from_millis(80);
 
