@@ -125,6 +125,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [etcd-and-libraries.md](etcd-and-libraries.md) | What we depend on |
 | [the-manual.md](the-manual.md), [the-methods.md](the-methods.md), [changes-in-formats-5-to-11.md](changes-in-formats-5-to-11.md) | The site and its budget of words; what it leaves to contributors |
 | [api-and-client.md](api-and-client.md), [python-package.md](python-package.md) | What people touch |
+| [coupling.md](coupling.md) | BMI and XMI: how another model's arrays reach the blocks, and what an exchange costs |
 | [library.md](library.md) | The solver object: when to factorise, when to set up again, and one library for every language |
 | [any-matrix.md](any-matrix.md) | Graphs, long rows and large indefinite matrices, against SciPy and PyAMG |
 | [under-modflow.md](under-modflow.md) | Taking the place of MODFLOW's linear solver |
