@@ -2,7 +2,7 @@
 
 mod rehearsal;
 
-use freewheel_iteration::{Fan, Method};
+use freewheel_iteration::{Channel, Fan, Method};
 use freewheel_model::{Cutting, SiteShare};
 use rehearsal::{Fleet, Prices, Rehearsal, Staging, Store, block};
 
@@ -211,4 +211,32 @@ fn four_blocks_copies_of_a_hollow_on_their_corner_come_to_agree() {
         .with("well_layer", &["well"], |_| 0.0)
         .with("well_rate", &["well"], |_| -38_590.0);
     assert_solved_within(120.0, &plain, &[4]);
+}
+
+#[test]
+fn a_hollow_that_no_block_holds_whole_is_emptied_by_one_of_them() {
+    assert_solved_within(60.0, &overdrawn_hollow(64.0, 30.0), &[2, 4]);
+}
+
+#[test]
+fn and_so_it_is_across_a_slow_link_while_any_of_those_blocks_is_lost() {
+    let sites = SiteShare::equal(["east", "west"].map(String::from));
+    let parts = overdrawn_hollow(64.0, 30.0).cut(&Cutting { sites, blocks: Some(4), ..Cutting::default() });
+    let prices = Some(Prices { sweep_s: 0.05, middle_s: 0.01, top_s: 0.01 });
+    for lost in [0, 3] {
+        let (fleet, staging) =
+            (Fleet { workers_a_site: 2, ..Fleet::default() }, Staging { prices, ..Staging::default() });
+        let mut rehearsal = Rehearsal::staged(&parts, Method::NonlinearTiers, fleet, staging);
+        // That is the channel on which an owner sends its heads.
+        for _ in 0..100 {
+            if rehearsal.edges_between_blocks(Channel::Start(10)) > 0 {
+                break;
+            }
+            rehearsal.run_for(0.05);
+        }
+        assert!(rehearsal.edges_between_blocks(Channel::Start(10)) > 0);
+        rehearsal.lose(&[block(lost)], 0.2);
+        let outcome = rehearsal.solve(1e-7, 12.0);
+        assert!(outcome.residual <= 1e-7, "block {lost}: {outcome:?}");
+    }
 }

@@ -20,6 +20,8 @@ const NONE: u32 = u32::MAX;
 struct Cell {
     /// Its place among the side's followers.
     follower: u32,
+    /// Its layer and its column in the tile.
+    of_tile: [u32; 2],
     extent: Extent,
     /// For each end of its stretch: its place among the side's, and the next cell on the way there.
     ends: [u32; 2],
@@ -68,9 +70,23 @@ impl Shores {
         sides.for_each(|(neighbour, side)| side.amend(frame, neighbour));
     }
 
+    /// Of a tile whose cells have the same roles.
+    pub fn take_extents(&mut self, cells: &Cells) {
+        for cell in self.0.iter_mut().flat_map(|side| &mut side.cells) {
+            cell.extent = extent(cells, cell.of_tile[0] as usize, cell.of_tile[1] as usize).unwrap_or(cell.extent);
+        }
+    }
+
     pub fn begin(&mut self) {
         self.0.iter_mut().for_each(|side| side.amends.clear());
     }
+}
+
+/// `None` for a cell that is confined.
+fn extent(cells: &Cells, layer: usize, column: usize) -> Option<Extent> {
+    let table = cells.tile.table(layer)?;
+    Some(Extent { bottom: table.bottom.at(column), thickness: table.thickness.at(column) })
+        .filter(|it| it.bottom.is_finite())
 }
 
 impl Side {
@@ -78,10 +94,9 @@ impl Side {
     fn new(frame: &Frame, followers: [&[Follower]; 2], cells: &Cells, columns: &[u32]) -> Self {
         let column = |slot: u32| columns[slot as usize / cells.width] as usize;
         let layer = |slot: u32| slot as usize % cells.width;
+        // The columns are known only if there is a water table.
         let extent = |it: &Follower| {
-            let (table, column) = (cells.tile.table(layer(it.slot))?, column(it.slot));
-            Some(Extent { bottom: table.bottom.at(column), thickness: table.thickness.at(column) })
-                .filter(|it| it.bottom.is_finite())
+            cells.tile.table(layer(it.slot)).and_then(|_| extent(cells, layer(it.slot), column(it.slot)))
         };
         let place = |slot: u32| cells.tile.columns.place(column(slot));
         let ends = followers.map(|followers| {
@@ -107,6 +122,7 @@ impl Side {
             let number = |found: Option<usize>| found.map_or(NONE, |it| it as u32);
             Cell {
                 follower,
+                of_tile: [in_layer as u32, column(it.slot) as u32],
                 extent,
                 ends: ends.map(|end| number(end.and_then(|end| of_ends.binary_search(&end).ok()))),
                 towards: ends.map(|end| number(end.and_then(next))),

@@ -6,7 +6,7 @@ use super::{
     super::{
         System,
         excerpt::Excerpt,
-        leap::BUDGET,
+        leap::Patience,
         newton::{Newton, Stall},
     },
     letters::Heads,
@@ -21,6 +21,7 @@ pub(super) struct Body {
     pub reach: f64,
     /// In the spells of the watch.
     pub age: u32,
+    pub patience: Patience,
     excerpt: Excerpt,
     /// For each of its columns but nobody's, and for each free one.
     places: Vec<Place>,
@@ -36,7 +37,17 @@ impl Body {
         excerpt.is_upstream = is_upstream;
         let heads = Stack::join(free, rim, &mut excerpt);
         let places = free.iter().chain(rim).map(|stack| stack.place).collect();
-        Self { seed, reach, age: 0, excerpt, places, is_core, slots: vec![u32::MAX; heads.len()], heads }
+        Self {
+            seed,
+            reach,
+            age: 0,
+            patience: Patience::default(),
+            excerpt,
+            places,
+            is_core,
+            slots: vec![u32::MAX; heads.len()],
+            heads,
+        }
     }
 
     pub fn find_slots(&mut self, system: &System) {
@@ -71,8 +82,8 @@ impl Body {
         }
     }
 
-    /// Starts from the frame's heads in `x`, or from its own last ones if they are better.
-    pub fn solve(&mut self, newton: &mut Newton, x: &mut [f64], span: f64) {
+    /// Starts from the frame's heads in `x`, or from its own last ones if they are better. A `negligible` imbalance is left.
+    pub fn solve(&mut self, newton: &mut Newton, x: &mut [f64], span: f64, negligible: f64, budget: &mut usize) {
         let of_frame = |(&head, &slot): (&f64, &u32)| x.get(slot as usize).copied().unwrap_or(head);
         let (mut newer, free) =
             (Vec::from_iter(self.heads.iter().zip(&self.slots).map(of_frame)), self.excerpt.free_rows.clone());
@@ -87,8 +98,9 @@ impl Body {
             std::mem::swap(&mut self.heads, &mut newer);
             imbalance = evaluate(&self.heads);
         }
-        let mut budget = BUDGET;
-        newton.leap(Stall { imbalance, enough: REDUCTION * imbalance }, &mut self.heads, span, &mut budget);
+        let stall = Stall { imbalance, enough: negligible.max(REDUCTION * imbalance) };
+        let left = newton.leap(stall, &mut self.heads, span, self.patience, budget);
+        self.patience.learn(stall, left);
         newton.flows.sunk.clear();
         std::mem::swap(&mut newton.flows.excerpt, &mut self.excerpt);
         for i in free {

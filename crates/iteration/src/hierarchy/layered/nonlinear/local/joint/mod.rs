@@ -23,7 +23,7 @@ use search::{Found, Search, places_in};
 use stacks::Stack;
 use watch::Watch;
 
-use super::{ROOM, System};
+use super::{ROOM, System, leap};
 use crate::{
     Channel, Payload,
     channels::{COLUMNS, CORE, RIM, RIM_WANTED, SQUARES_WANTED},
@@ -34,6 +34,8 @@ use crate::{
 const REACH: f64 = 2.0;
 const FURTHER: f64 = 1.5;
 const LEAST_AGE: u32 = 3;
+/// A body is not solved further than to this part of the block's residual.
+const NEGLIGIBLE: f64 = 0.1;
 /// A spell begins no more searches than this.
 const MOST_SEARCHES: usize = 4;
 /// A block's bodies have no more rows than this together. The oldest go first.
@@ -78,6 +80,8 @@ pub(in crate::hierarchy::layered) struct Joints {
     /// The slots of all cores, its own and others', in order.
     held: Vec<usize>,
     held_points: Vec<usize>,
+    /// The norm of what the block's last sweep left.
+    residual: f64,
     /// About what the squared residual gains by the owner's heads being a sweep ahead of the others'.
     pub discord: f64,
 }
@@ -169,7 +173,13 @@ impl Joints {
     /// `span` is about how far the heads differ across the frame.
     pub fn solve(&mut self, system: &System, frame: &mut Frame, span: f64) {
         let x = frame.x_mut();
-        ROOM.with_borrow_mut(|newton| self.bodies.iter_mut().for_each(|body| body.solve(newton, x, span)));
+        let (negligible, mut budget) = (NEGLIGIBLE * self.residual, 2 * leap::BUDGET);
+        let mut bodies = Vec::from_iter(&mut self.bodies);
+        // Those that are stuck get what the others leave.
+        bodies.sort_by_key(|body| body.patience);
+        for body in bodies {
+            ROOM.with_borrow_mut(|newton| body.solve(newton, x, span, negligible, &mut budget));
+        }
         let own = self.bodies.iter().flat_map(Body::core).flat_map(|(place, _)| system.slots_at(place));
         let mut held = Vec::from_iter(own.chain(self.sides.iter().flat_map(|side| &side.held).copied()));
         held.sort_unstable();
@@ -189,6 +199,7 @@ impl Joints {
             let new = ROOM.with_borrow_mut(|room| Watch::new(system, &self.neighbours, x, &mut room.flows.excerpt));
             return self.watch = Some(new);
         };
+        self.residual = residual_squared.sqrt();
         self.discord = watch.note_sweep(x, residual_squared, |slot| self.held.binary_search(&slot).is_ok());
         if let Some(stalled) = watch.judge() {
             self.stalled = stalled;

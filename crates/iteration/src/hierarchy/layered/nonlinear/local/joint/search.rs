@@ -8,7 +8,11 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use freewheel_numerics::grid::Place;
 
 use super::{
-    super::{System, excerpt::NOBODY, flows::Flows},
+    super::{
+        System,
+        excerpt::{Column, NOBODY},
+        flows::Flows,
+    },
     Neighbour,
     body::Body,
     stacks::Stack,
@@ -142,16 +146,36 @@ impl Search {
             Vec::from_iter((0..columns.len()).map(is_near))
         };
         let only_free = |marks: Vec<bool>| Vec::from_iter((0..).zip(marks).map(|(k, it)| it && free.contains(&k)));
-        let within = only_free(distances.iter().map(|&it| it <= reach).collect());
-        let solved = (0..MARGIN).fold(within, |marks, _| only_free(widened(marks)));
+        let within = |reach: f64| with_holes(columns, free.end, distances.iter().map(|&it| it <= reach).collect());
+        let solved = (0..MARGIN).fold(only_free(within(reach)), |marks, _| only_free(widened(marks)));
         let (with_rim, numbers) = (widened(solved.clone()), || 1..columns.len());
         let mut rim = Vec::from_iter(numbers().filter(|&k| with_rim[k] && !solved[k]).map(|k| stacks[k - 1]));
         rim.sort_unstable_by_key(|it| it.place);
-        let core = CORE * reach;
-        let (free, is_core): (Vec<_>, _) =
-            numbers().filter(|&k| solved[k]).map(|k| (stacks[k - 1], distances[k] <= core)).unzip();
+        let core = within(CORE * reach);
+        let (free, is_core): (Vec<_>, _) = numbers().filter(|&k| solved[k]).map(|k| (stacks[k - 1], core[k])).unzip();
         Body::new(self.seed, self.reach, [&free, &rim], is_core, flows.excerpt.is_upstream)
     }
+}
+
+/// Adds what some marked columns enclose. A well's cone is steep, but it takes what it must, so its head cannot be held.
+/// The columns from the `first_open` on have neighbours that are not known.
+fn with_holes(columns: &[Column], first_open: usize, marks: Vec<bool>) -> Vec<bool> {
+    let (mut is_inside, mut stack) = (vec![true; columns.len()], Vec::from_iter(first_open..columns.len()));
+    while let Some(k) = stack.pop() {
+        if k != NOBODY as usize && !marks[k] && std::mem::take(&mut is_inside[k]) {
+            stack.extend(columns[k].beside.map(|it| it as usize));
+        }
+    }
+    // Other islands are enclosed by nothing.
+    let (mut filled, mut stack) =
+        (vec![false; columns.len()], Vec::from_iter((1..columns.len()).filter(|&k| marks[k])));
+    while let Some(k) = stack.pop() {
+        if k != NOBODY as usize && is_inside[k] && !std::mem::replace(&mut filled[k], true) {
+            stack.extend(columns[k].beside.map(|it| it as usize));
+        }
+    }
+    let rows = columns.iter().zip(&filled).filter(|it| *it.1).map(|it| it.0.rows().len());
+    if rows.sum::<usize>() <= MOST_ROWS { filled } else { marks }
 }
 
 fn corner(place: Place) -> Place {
