@@ -124,6 +124,8 @@ impl Packed {
     pub fn get(&self, index: usize) -> Option<f64> {
         if let Some(&number) = self.plain.get(index) {
             return Some(number);
+        } else if self.narrow.len() == self.len() {
+            return self.narrow.get(index).map(|&number| number.into());
         } else if index >= self.len() {
             return None;
         }
@@ -223,6 +225,18 @@ impl Packed {
             done = span.end - first;
         }
         to[done..].fill(self.filler());
+    }
+
+    /// Subtracts some numbers from as many others.
+    pub fn take_from(&self, others: &mut [f64], range: Range<usize>) {
+        #[multiversion(targets("x86_64+avx512f+avx512vl+avx512dq+avx512bw", "x86_64+avx2"))]
+        fn subtract<T: Copy + Into<f64>>(others: &mut [f64], numbers: &[T]) {
+            others.iter_mut().zip(numbers).for_each(|(other, &number)| *other -= number.into());
+        }
+        match self.narrow.get(self.pages.places(&range)).filter(|kept| kept.len() == range.len()) {
+            Some(kept) => subtract(others, kept),
+            None => subtract(others, &self.part(range)),
+        }
     }
 
     /// Sets `to` to the numbers at some indices. That is several times quicker than asking for each.
@@ -391,6 +405,9 @@ mod tests {
             assert_eq!(packed.all(f64::is_finite), numbers.iter().all(|it| it.is_finite()));
             for (start, end) in (0..=numbers.len()).flat_map(|end| (0..=end).map(move |start| (start, end))) {
                 assert_eq!(bits(packed.read(start..end, &mut vec![7.0; 5])), bits(&numbers[start..end]));
+                let mut others = vec![3.0; end - start];
+                packed.take_from(&mut others, start..end);
+                assert!(others.iter().zip(&numbers[start..]).all(|(&other, number)| other == 3.0 - number));
             }
         }
     }

@@ -59,7 +59,7 @@ impl Inflows {
     /// Takes them from the losses of some columns.
     pub fn take_from(&self, losses: &mut [f64], columns: &Range<usize>) {
         if !self.by_column.is_empty() {
-            losses.iter_mut().zip(&*self.by_column.part(columns.clone())).for_each(|(loss, b)| *loss -= b);
+            self.by_column.take_from(losses, columns.clone());
         }
         let [from, to] = [columns.start, columns.end].map(|end| self.listed.partition_point(|it| it.0 < end));
         self.listed[from..to].iter().for_each(|&(column, b)| losses[column - columns.start] -= b);

@@ -8,7 +8,11 @@
 
 use std::ops::Range;
 
-use freewheel_groundwater::{Packed, laws::NEARLY_DRY, tile::Role};
+use freewheel_groundwater::{
+    Packed,
+    laws::{NEARLY_DRY, either, lesser},
+    tile::Role,
+};
 
 use crate::hierarchy::layered::{
     Layered,
@@ -18,6 +22,8 @@ use crate::hierarchy::layered::{
 /// A tie is this part of the links that the point had when it was wet.
 const TIE: f64 = 1e-2;
 const BOTTOMLESS: f64 = f64::NEG_INFINITY;
+/// So many numbers are unpacked at a time.
+const AT_ONCE: usize = 1024;
 
 /// Both are empty if no column can run dry.
 #[derive(Default)]
@@ -37,18 +43,34 @@ impl Floors {
             return Self::default();
         }
         let mut of_columns = vec![f64::INFINITY; tile.columns.len()];
-        let mut lower = |column: usize, level: f64| of_columns[column] = level.min(of_columns[column]);
+        let (mut room, count) = (Vec::new(), tile.columns.len());
         for (layer, b) in b.iter().enumerate() {
-            let bottoms = tile.table(layer).map(|table| table.bottom.whole());
-            for (column, _) in tile.layer(layer).enumerate().filter(|&(_, cell)| tile.role(cell).is_free()) {
-                // A confined cell's bottom is −∞, and what the right-hand side takes, it takes at any head.
-                lower(column, bottoms.as_ref().filter(|_| b.get(column) >= 0.0).map_or(BOTTOMLESS, |it| it[column]));
+            let mut taken = vec![0.0; AT_ONCE];
+            for (first, floors) in (0..).step_by(AT_ONCE).zip(of_columns.chunks_mut(AT_ONCE)) {
+                let (some, roles) = (first..first + floors.len(), &tile.roles[layer * count + first..]);
+                taken.fill(0.0);
+                b.take_from(&mut taken, &some);
+                let bottoms =
+                    tile.table(layer).map_or(&[BOTTOMLESS; AT_ONCE][..], |it| it.bottom.read(some, &mut room));
+                for (((floor, &bottom), &taken), &role) in floors.iter_mut().zip(bottoms).zip(&taken).zip(roles) {
+                    // A confined cell's bottom is −∞, and what the right-hand side takes, it takes at any head.
+                    let level = either(taken <= 0.0, bottom, BOTTOMLESS);
+                    *floor = lesser(either(role >= Role::Linear as u8, level, f64::INFINITY), *floor);
+                }
             }
         }
-        let stages = tile.boundaries.iter().map(|it| (it.cell, it.stage));
-        for (cell, level) in stages.chain(tile.evapotranspiration.iter().map(|it| (it.cell, it.surface - it.depth))) {
-            lower(cell as usize % tile.columns.len(), level);
+        let mut start = 0;
+        let mut lower = |cell: u32, level: f64| {
+            if !(start..start + count).contains(&(cell as usize)) {
+                start = cell as usize / count * count;
+            }
+            of_columns[cell as usize - start] = lesser(level, of_columns[cell as usize - start]);
+        };
+        for (first, listed) in (0..).step_by(AT_ONCE).zip(tile.boundaries.cell.chunks(AT_ONCE)) {
+            let stages = tile.boundaries.stage.read(first..first + listed.len(), &mut room);
+            listed.iter().zip(stages).for_each(|(&cell, &stage)| lower(cell, stage));
         }
+        tile.evapotranspiration.iter().for_each(|it| lower(it.cell, it.surface - it.depth));
         for (floor, &first) in of_columns.iter_mut().zip(first_slots) {
             *floor = if floor.is_finite() && first != NO_SLOT { *floor } else { BOTTOMLESS };
         }

@@ -4,7 +4,7 @@
 
 use std::collections::BinaryHeap;
 
-use super::flows::Flows;
+use super::{flows::Flows, linear::size};
 
 /// A column is solved no more than so many times in one pass.
 const MOST_VISITS: u8 = 5;
@@ -52,7 +52,7 @@ impl Relaxation {
                     .for_each(|other| self.offer(flows, other, threshold));
             }
         }
-        flows.residuals[flows.excerpt.free_rows.clone()].iter().map(|residual| residual.abs()).sum()
+        size(&flows.residuals[flows.excerpt.free_rows.clone()])
     }
 
     #[inline]

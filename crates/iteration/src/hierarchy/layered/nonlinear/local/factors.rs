@@ -3,7 +3,12 @@
 //! They serve for one step, so the set-up must be cheap. Everything is in double precision: a stack of dry cells is tied within
 //! itself 1e12 times as hard as to anything else.
 
-use super::{bodies::Level, flows::Flows};
+use freewheel_groundwater::laws::lesser;
+
+use super::{
+    bodies::{Cells, Link},
+    flows::Flows,
+};
 
 /// This part of the fill that a factorisation drops is taken off the pivots, so that it conserves water better (Gustafsson, 1978).
 /// With more it is a poor smoother for the coarse levels.
@@ -82,31 +87,25 @@ impl Factors {
         }
     }
 
-    /// The other rows that gain as one rises, and by how much.
-    #[inline(always)]
-    fn column(&self, i: usize) -> impl Iterator<Item = (u32, f64)> {
-        let ([west, north], [east, south]) = (self.before[i].others, self.after[i].others);
-        let earlier = |j: u32, k: usize| (j, self.after[j as usize].pulls[k]);
-        let later = |j: u32, k: usize| (j, self.before[j as usize].pulls[k]);
-        let [above, below] = [(i as u32 - 1, self.before[i].pulls[0]), (i as u32 + 1, self.after[i].pulls[0])];
-        [earlier(north, 2), earlier(west, 1), above, below, later(east, 1), later(south, 2)]
-            .into_iter()
-            .filter(|it| it.1 > 0.0)
-    }
-
     /// Solves one row. Adds to `x`, and keeps `r` true.
     pub fn relax(&self, i: usize, x: &mut [f64], r: &mut [f64]) {
         let rise = std::mem::take(&mut r[i]) / self.diagonal[i];
         x[i] += rise;
-        self.column(i).for_each(|(j, pull)| r[j as usize] += pull * rise);
+        self.links(i).as_ref().iter().for_each(|link| r[link.other as usize] += link.pull * rise);
     }
 
-    pub fn coarsened(&self) -> Level {
-        let mut level = Level::with_capacity(self.diagonal.len());
-        level.add_cell(1.0, [].into_iter());
-        (1..self.diagonal.len()).for_each(|i| level.add_cell(self.grounds[i], self.column(i)));
-        level.coarsen();
-        level
+    /// `left = r − A x`.
+    pub fn leave(&self, r: &[f64], x: &[f64], left: &mut Vec<f64>) {
+        left.resize(r.len(), 0.0);
+        for i in 1..r.len() {
+            left[i] = r[i] - self.product(i, |j| x[j]);
+        }
+    }
+
+    /// The last row's is nobody's.
+    #[inline(always)]
+    fn next(&self, i: usize) -> usize {
+        if i + 1 < self.diagonal.len() { i + 1 } else { 0 }
     }
 
     /// One row of `A x`.
@@ -115,7 +114,7 @@ impl Factors {
         let pulled = |Links { pulls, others }: &Links, next: usize| {
             pulls[0] * x(next) + pulls[1] * x(others[0] as usize) + pulls[2] * x(others[1] as usize)
         };
-        self.diagonal[i] * x(i) - pulled(&self.before[i], i - 1) - pulled(&self.after[i], (i + 1) % self.diagonal.len())
+        self.diagonal[i] * x(i) - pulled(&self.before[i], i - 1) - pulled(&self.after[i], self.next(i))
     }
 
     /// `z = (L U)⁻¹ r`, and `image = A z`.
@@ -146,5 +145,28 @@ impl Factors {
         for i in 1..end {
             image[i] = diagonal[i] * z[i] - image[i] - beside(&before[i], z) - before[i].pulls[0] * z[i - 1];
         }
+    }
+}
+
+impl Cells for Factors {
+    #[inline(always)]
+    fn links(&self, i: usize) -> impl AsRef<[Link]> {
+        let (before, after) = (&self.before[i], &self.after[i]);
+        let ([west, north], [east, south]) = (before.others, after.others);
+        let link = |other: u32, pull: f64, back: f64| Link { other, pull, mutual: lesser(pull, back) };
+        let earlier = |j: u32, k: usize| link(j, self.after[j as usize].pulls[k], before.pulls[k]);
+        let later = |j: u32, k: usize| link(j, self.before[j as usize].pulls[k], after.pulls[k]);
+        // A link with no pull leads to nobody, who is a film.
+        let upright = |j: usize, pull: f64| link(if pull > 0.0 { j as u32 } else { 0 }, pull, pull);
+        let [above, below] = [upright(i.saturating_sub(1), before.pulls[0]), upright(self.next(i), after.pulls[0])];
+        [earlier(north, 2), earlier(west, 1), above, below, later(east, 1), later(south, 2)]
+    }
+
+    fn grounds(&self) -> &[f64] {
+        &self.grounds
+    }
+
+    fn diagonal(&self) -> &[f64] {
+        &self.diagonal
     }
 }

@@ -118,7 +118,10 @@ impl Flows {
 
     #[inline]
     pub fn imbalance(&self, column: usize) -> f64 {
-        self.residuals[self.excerpt.columns[column].rows()].iter().map(|residual| residual.abs()).sum()
+        match &self.residuals[self.excerpt.columns[column].rows()] {
+            [only] => only.abs(),
+            residuals => residuals.iter().map(|residual| residual.abs()).sum(),
+        }
     }
 
     /// The most that any one cell loses to anything but other cells.

@@ -4,6 +4,8 @@ use super::System;
 
 /// Two pieces each reach so far across the cut between them.
 const OVERLAP: u32 = 2;
+/// The level of a piece is taken from one column in so many.
+const SAMPLED: usize = 7;
 
 pub(super) struct Part {
     /// In order.
@@ -19,12 +21,13 @@ pub(super) struct Part {
 pub(super) fn in_order(system: &System, x: &[f64], groups: Vec<Vec<u32>>, most_rows: usize) -> Vec<Vec<u32>> {
     let (mut pieces, mut places, most) = (Vec::new(), Vec::new(), most_rows / system.tile.layers);
     if groups.iter().any(|columns| columns.len() > most) {
-        places.extend(system.tile.columns.places());
+        let columns = &system.tile.columns;
+        columns.rows().for_each(|row| places.extend(columns.x[columns.of_row(row)].iter().map(|&x| [row, x])));
     }
     groups.into_iter().for_each(|columns| cut(columns, &places, most, &mut pieces));
     let level = |columns: &Vec<u32>| {
-        let heads = columns.iter().map(|&column| x[system.slots(column as usize).start]);
-        heads.sum::<f64>() / columns.len() as f64
+        let heads = columns.iter().step_by(SAMPLED).map(|&column| x[system.slots(column as usize).start]);
+        heads.sum::<f64>() / columns.len().div_ceil(SAMPLED) as f64
     };
     let mut pieces = Vec::from_iter(pieces.into_iter().map(|columns| (level(&columns), columns)));
     pieces.sort_by(|a, b| b.0.total_cmp(&a.0));
