@@ -55,6 +55,11 @@ impl Tally {
         &self.frozen
     }
 
+    /// Of the blocks counted, if their equations are a water balance.
+    pub fn outer_flows_squared(&self) -> Option<f64> {
+        self.flows.map(|flows| flows.norms().norm.powi(2))
+    }
+
     /// Adds the blocks of `other`, or refuses and changes nothing.
     pub fn merge(&mut self, other: &Tally) -> Result<(), CountedTwice> {
         if let Some(&block) = other.frozen.keys().find(|block| self.frozen.contains_key(block)) {

@@ -116,6 +116,10 @@ impl Unit for Deferred {
         if self.waiting.is_some() { None } else { self.unit.disturbance() }
     }
 
+    fn aim_at(&mut self, ample: f64) {
+        self.unit.aim_at(ample);
+    }
+
     fn acknowledge(&mut self, publish: &mut Vec<Update>) {
         self.unit.acknowledge(publish);
     }

@@ -204,6 +204,10 @@ impl Unit for Levelled {
         if self.is_solving() { self.inner.disturbance() } else { None }
     }
 
+    fn aim_at(&mut self, ample: f64) {
+        self.inner.aim_at(ample);
+    }
+
     fn acknowledge(&mut self, publish: &mut Vec<Update>) {
         self.inner.acknowledge(publish);
     }

@@ -55,7 +55,7 @@ impl Troupe {
                 return None;
             }
             resident.stepped_at = now;
-            Some((resident.id, resident.take_turn()?))
+            Some((resident.id, resident.take_turn(self.work.ample)?))
         })
     }
 

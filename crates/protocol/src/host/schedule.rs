@@ -304,7 +304,7 @@ impl Troupe {
             self.idling.handle_news(now);
         }
         (resident.stepped_at, resident.turn, self.turns) = (now, turn, turn);
-        Some((resident.id, resident.take_turn()?))
+        Some((resident.id, resident.take_turn(self.work.ample)?))
     }
 
     /// When to choose again, if there is nothing to do now and no news comes.

@@ -37,7 +37,7 @@ impl Host {
             for standby in troupe.standbys.values_mut().filter(|it| it.is_dormant && it.task.is_none()) {
                 standby.read_letters(mailboxes.of(track), ample);
                 if standby.readiness() == Readiness::Urgent {
-                    return Some((Some((track, standby.id)), standby.take_turn()?));
+                    return Some((Some((track, standby.id)), standby.take_turn(ample)?));
                 }
                 let has_blobs = standby.id.block().is_none_or(|block| {
                     [(rows, standby.duty.rows), (rhs, standby.duty.rhs)].into_iter().all(|(dataset, hash)| {

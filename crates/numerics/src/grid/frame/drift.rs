@@ -28,6 +28,10 @@ impl Drift {
         (self.latest_squared, self.sweeps) = (residual_squared, self.sweeps + 1);
     }
 
+    pub fn latest_squared(&self) -> f64 {
+        self.latest_squared
+    }
+
     pub fn is_too_large(&self) -> bool {
         self.sweeps >= TRUSTED_SWEEPS
             || !self.latest_squared.is_finite()

@@ -42,7 +42,7 @@ impl<const N: usize> Ladders<N> {
 
     /// Turns what is tied into inverse pivots.
     pub fn invert_pivots(&mut self) {
-        invert_all(self);
+        invert_pivots_of(&mut self.tied, &self.below);
     }
 }
 
@@ -83,13 +83,14 @@ vectorised! {
         }
     }
 
-    fn invert_all<const N: usize>(ladders: &mut Ladders<N>) {
+    /// Turns what is `tied` into inverse pivots, in whole batches.
+    pub(crate) fn invert_pivots_of<const N: usize>(tied: &mut [Column<N>], below: &[Column<N>]) {
         if const { LANES == 16 } {
-            invert_pivots::<N, 1, BATCH>(ladders);
+            invert_pivots::<N, 1, BATCH>(tied, below);
         } else if const { LANES == 8 } {
-            invert_pivots::<N, BATCH, BATCH>(ladders);
+            invert_pivots::<N, BATCH, BATCH>(tied, below);
         } else {
-            invert_pivots::<N, 4, 4>(ladders);
+            invert_pivots::<N, 4, 4>(tied, below);
         }
     }
 }
@@ -250,7 +251,7 @@ fn factor<const N: usize, const M: usize, const L: usize>(
 }
 
 #[inline(always)]
-fn invert_pivots<const N: usize, const M: usize, const L: usize>(Ladders { tied, below, .. }: &mut Ladders<N>) {
+fn invert_pivots<const N: usize, const M: usize, const L: usize>(tied: &mut [Column<N>], below: &[Column<N>]) {
     for (tied, below) in tied.as_chunks_mut::<L>().0.iter_mut().zip(below.as_chunks().0) {
         let mut inverses = all_across::<N, M, L>(tied);
         factor(&mut inverses, &mut all_across(below));

@@ -21,7 +21,9 @@ mod stencil;
 
 pub(crate) use bundle::{Bundle, along};
 pub(crate) use column::{Column, TINY};
-pub(crate) use ladder::{BATCH, Ladders, heads, solve_batch, solve_ladder, solve_ladders, substituted};
+pub(crate) use ladder::{
+    BATCH, Ladders, heads, invert_pivots_of, solve_batch, solve_ladder, solve_ladders, substituted,
+};
 #[cfg(test)]
 pub(crate) use lanes::MOST_LANES;
 pub(crate) use lanes::{can_run, needs_avx2, uses_avx2, uses_avx512};
