@@ -1,6 +1,6 @@
 //! Giving units new homes when the load is far from even.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use freewheel_iteration::UnitId;
 
@@ -73,14 +73,26 @@ impl Placement {
         let (late, others): (Vec<_>, Vec<_>) = (0..loads.len())
             .partition(|&at| loads[at].sweep_with(0.0) > (even + least_excess_s).max(UNEVEN_BY_PACE * even));
         let before = Vec::from_iter(late.iter().map(|&at| (at, loads[at].units.len())));
+        let copies_by_speed = self.line.len() as f64 / sum(|load| load.speed);
         let limits = Limits { good_enough: EVEN_BY_PACE * even, worth_copying: f64::INFINITY };
         self.shift(&mut loads, late, &others, limits, takers);
         // A block that has gone to its mirror needs another. Its old home has the rows, but would end last if it took them all.
-        let sound = self.units.iter().filter(|(_, place)| place.mirror != place.home);
-        let sound = Vec::from_iter(sound.map(|(&unit, place)| (unit, place.mirror)));
+        // Nor does a giver stay the mirror of more than its share, since it is as slow to take in results.
+        let givers = before.into_iter().filter(|&(at, units)| loads[at].units.len() < units).map(|(at, _)| &loads[at]);
+        let mut shares = BTreeMap::from_iter(givers.map(|load| (load.id, copies_by_speed * load.speed)));
+        let mut sound = Vec::new();
+        for (&unit, place) in self.units.iter_mut().filter(|(_, place)| place.mirror != place.home) {
+            match place.mirror.and_then(|mirror| shares.get_mut(&mirror)) {
+                Some(share) if *share < 1.0 => place.mirror = None,
+                share => {
+                    share.into_iter().for_each(|share| *share -= 1.0);
+                    sound.push((unit, place.mirror));
+                }
+            }
+        }
         self.choose_mirrors(&loads, |_| Vec::new());
         sound.into_iter().for_each(|(unit, mirror)| _ = self.units.entry(unit).and_modify(|it| it.mirror = mirror));
-        before.into_iter().filter(|&(at, units)| loads[at].units.len() < units).map(|(at, _)| loads[at].id).collect()
+        shares.into_keys().collect()
     }
 
     /// Moves one block after another from the slowest of the givers, until that is good enough or nothing helps.

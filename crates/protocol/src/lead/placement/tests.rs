@@ -225,6 +225,19 @@ fn only_a_host_that_is_well_behind_is_relieved_and_only_to_those_that_hold_its_r
 }
 
 #[test]
+fn a_host_that_is_relieved_is_the_mirror_of_fewer_blocks_too() {
+    let mut site = Site::new(15_812, 8000, 18, 1);
+    let mirrored = |site: &Site| site.placement.units.values().filter(|it| it.mirror == Some(worker(0))).count() as f64;
+    let (holders, before) = (site.holders(), mirrored(&site));
+    let mut paces = Vec::from_iter(site.speeds.iter().map(|&speed| 400.0 * speed.floor()));
+    paces[0] *= 0.5;
+    site.placement.relieve(&candidates(&site.machines, &paces), 0.1, holders);
+    assert!((0.3..0.7).contains(&(mirrored(&site) / before)), "{} for {before}", mirrored(&site));
+    let mut blocks = site.placement.units.iter().filter(|(unit, _)| unit.tier == 0);
+    assert!(blocks.all(|(_, place)| place.mirror.is_some() && place.mirror != place.home));
+}
+
+#[test]
 fn on_whole_machines_most_blocks_are_with_their_parents() {
     let Site { placement: Placement { roles, units, line, .. }, .. } = Site::new(15_812, 8000, 18, 1);
     let blocks = roles.iter().filter(|role| role.unit.tier == 0 && units.contains_key(&role.unit));
