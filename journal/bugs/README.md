@@ -41,7 +41,7 @@ These were seen or read, were not tried further, and have no page:
 - `seal --partial` locks a store that had no seal. The manual's way to undo that is untried.
 - A model in degrees that states no unit takes a night in feet. A lazy `Dataset` of a damaged store is not checked. A GeoTIFF with a compound projection loses it. A root's projection may differ between two sites' copies.
 - Python's `submit` of a `Model` gives up while one of its sites is away, though the model has moved. Its name works.
-- The simulator's stories ask the product which faults its voters can bear, and its operator forgets lost voters unasked. Two tests of lone machines went with the old rule, and have no successor.
+- The simulator's operator forgets lost voters unasked. Two tests of lone machines went with the old rule, and have no successor.
 - `ledger.rs` had a wait with no limit, which we did not look at again.
 - No Python test has a model move back by default.
 

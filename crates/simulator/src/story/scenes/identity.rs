@@ -1,6 +1,6 @@
 //! An address that passes to another site, and a store that could be restored at any moment.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use freewheel_model::{BlockId, Hash};
 use freewheel_protocol::{BlobName, Catalog, DatasetId, Reply, Request, keys};
@@ -61,6 +61,37 @@ fn an_end_is_witnessed_only_once_most_voters_have_it_in_their_lineages_and_their
         assert!(disks.filter(|it| it.lineage.includes(&lineage) && it.replica.mark.version >= version).count() >= 3);
         Ok(())
     });
+}
+
+/// The table of docs/guarantees.md. It does not ask who the voters are.
+#[test]
+fn a_cluster_answers_without_any_machines_that_the_manual_says_it_can() {
+    // Each is a set of machines, as bits.
+    let any_one = |machines: u32| (0..machines).map(|it| 1_u32 << it);
+    let any_site = |size: u32| (0..3).map(move |it| ((1_u32 << size) - 1) << (it * size));
+    let and_one_more = |machines: u32| move |lost: u32| any_one(machines).map(move |it| it | lost);
+    let rows: [(&[usize], Vec<u32>); 5] = [
+        (&[3, 3, 3], any_site(3).flat_map(and_one_more(9)).collect()),
+        (&[2, 2, 2], any_one(6).flat_map(and_one_more(6)).collect()),
+        (&[3, 3], any_one(6).chain([0b111_000]).collect()),
+        (&[2, 2], any_one(4).chain([0b11_00]).collect()),
+        (&[4], any_one(4).collect()),
+    ];
+    for (sites, losses) in rows {
+        for lost in BTreeSet::from_iter(losses) {
+            play(0..1, sites, async move |simulation, client, _| {
+                let nodes = Vec::from_iter(simulation.world().nodes().filter(|node| lost >> node.0 & 1 == 1));
+                nodes.iter().for_each(|&node| simulation.world().crash(node, Death::Killed));
+                let witness = || Request::Witness(catalog(simulation).lineage.confirmations());
+                let deadline = simulation.now() + Duration::from_secs(20);
+                while client.ask_once(witness()).await?.is_err() {
+                    assert!(simulation.now() < deadline, "{sites:?} does not answer without {nodes:?}");
+                    simulation.sleep(Duration::from_millis(100)).await;
+                }
+                Ok(())
+            });
+        }
+    }
 }
 
 #[test]
