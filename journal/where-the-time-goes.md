@@ -222,3 +222,8 @@ The build was `91e25c29`, and the model run 2's at 1,012,538,152 cells in 1,944 
 | 15968, 32248 | Column 32256 | | | |
 
 The run cost 23 core-hours.
+
+## 5. Is real ground certified now, and what do a night's start and end take?
+
+**Question:** windows of run 4's places now converge. Do two billion cells, with twice as many places, four tiers and slow links? And on the province, what do starting block by block and resting at the end gain?
+Both depend on the slowest of thousands of blocks and of 54 machines.
