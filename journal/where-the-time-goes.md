@@ -227,3 +227,14 @@ The run cost 23 core-hours.
 
 **Question:** windows of run 4's places now converge. Do two billion cells, with twice as many places, four tiers and slow links? And on the province, what do starting block by block and resting at the end gain?
 Both depend on the slowest of thousands of blocks and of 54 machines.
+
+The build was `9f9b5bb4`, on 54 machines as before, with the models of run 3. Single runs, and no answer was recomputed.
+
+**The province** loaded in 26.0 s. Its cold night took 14.5 s, and three warm ones 12.5, 10.7 and 13.8, by the client's clock. The median machine first swept after 1.3 to 1.6 s, for 3.7 in run 3. The end took 1.8 to 3.0 s, for 4.3. Memory peaked at 295 bytes a cell.
+
+**Real ground** loaded in 79 s, and peaked at 444 bytes a cell. No place grew any more, and from 110 s no block's residual was over 1. But three snapshots missed, the last with 1.4e-8, and the job was stopped at 140 s.
+
+- **One place went round a cycle of three sweeps**, at row 20060 on the border at column 31456. One of its two blocks then rested for 30 s, on the one low sample of the three.
+- **Relief did harm.** Blocks were moved 200 times to even out the load, and there were 8,246 beginnings for 3,888 blocks. Setting up took 10,300 thread-seconds, beside 21,400 for all sweeps, and most of the cores once nearly all blocks were resting.
+
+The run cost 69 core-hours.
