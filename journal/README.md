@@ -141,6 +141,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [one-series-machine.md](one-series-machine.md) | Batches, steps and simulations as one state machine in the coordinator, and how a simulation grows |
 | [members-an-hour.md](members-an-hour.md) | Where a member's and a step's time goes, and how many are made ahead |
 | [resting-models.md](resting-models.md) | Derived models that only archived jobs use, kept out of the orders |
+| [marching.md](marching.md) | Time steps that go on by themselves and are committed in groups, and statistics through them |
 | [transient-runs.md](transient-runs.md) | Time steps as one series, with a predicted start and no pause between them |
 | [sealing.md](sealing.md) | Telling a lost chunk of Zarr from an empty one, and a stale copy from a true one |
 | [complete-stores.md](complete-stores.md) | A store is read only if it is sealed or provably complete |

@@ -1,5 +1,7 @@
 # A transient run with no pause between its steps
 
+The sequel of this page has since grown into [the march](marching.md).
+
 **The problem.** [A stepper](simulations.md) submitted a job for each step once the step before had ended. Twelve months of the province took about
 36 times as long as one steady solve, and the mark is 5. A step also seemed to need 42 sweeps where a steady solve needs 24.
 

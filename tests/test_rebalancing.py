@@ -1,5 +1,6 @@
 """A model follows the sites that there are: by one command, or by itself once one has stayed away."""
 
+import re
 import shutil
 import time
 from collections import defaultdict
@@ -11,7 +12,7 @@ import xarray as xr
 import freewheel
 from lab import wait_until
 from local_cluster import LocalCluster
-from open_bugs import Breach, promised
+from open_bugs import Breach
 from support import aquifer, save_system
 from test_exports import transient
 from test_nights import varied, write_stresses
@@ -302,7 +303,64 @@ def test_a_simulation_that_goes_on_at_a_twin_is_not_deleted_with_its_first_model
         cluster.run("delete", "--model", first).json()
 
 
-@pytest.mark.xfail(strict=True, raises=Breach, reason="J91: a step that is under way stays with its site")
+def in_an_endless_step(cluster, folder, *options):
+    """Returns the command, and the jobs of the two steps before."""
+    store = write_anew(transient(plain(300), [1e-3, 2e-3, 1e9, 2e9]), folder / "days.zarr")
+    command = "simulate", store, "--method", "gauss-seidel", "--status-share", 0, "--detach", *options
+    cluster.run(*command).json()
+    wait_until(lambda: len(cluster.ask("GET", "/v1/simulations/days")["certified"]) == 2, "its second step")
+    return command, [cluster.run("status", it).json() for it in cluster.ask("GET", "/v1/simulations/days")["certified"]]
+
+
+def test_a_simulation_under_way_leaves_a_lost_site_by_itself_from_its_last_heads(tmp_path, monkeypatch):
+    monkeypatch.setenv("FREEWHEEL_RELOCATE_AFTER", "11")
+    with Sites(tmp_path, "--sites=3", "--workers=6") as cluster:
+
+        def moved_step():
+            jobs = cluster.ask("GET", "/v1/jobs")
+            return next((it for it in jobs if it["state"] == "running" and it["model"] != steps[1]["model"]), None)
+
+        _, steps = in_an_endless_step(cluster, tmp_path)
+        cluster.await_spares(steps)
+        cluster.destroy(cluster.at(2))
+        step = wait_until(moved_step, "the third step to move", 120)
+        assert (step["time_step"], step["past_hash"]) == (2, steps[1]["vector_hash"])
+        simulation = cluster.ask("GET", "/v1/simulations/days")
+        assert (simulation["attempt"], simulation["certified"]) == (0, [it["id"] for it in steps])
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="J91: its sums have no spares")
+def test_a_simulation_with_statistics_leaves_a_lost_site(tmp_path):
+    with Sites(tmp_path, "--sites=3", "--workers=6") as cluster:
+        _, steps = in_an_endless_step(cluster, tmp_path, "--statistics", "all")
+        cluster.await_spares(steps)
+        cluster.destroy(cluster.at(2))
+        wait_until(lambda: any(site["absent"] for site in cluster.run("workers").json()["sites"]), "its absence")
+        twin = cluster.run("rebalance", "days").json()["id"]
+        wait_until(lambda: twin in {job["model"] for job in cluster.ask("GET", "/v1/jobs")}, "it to move", 15)
+
+
+def test_one_whose_last_heads_have_not_crossed_stays_and_its_advice_works(tmp_path, monkeypatch):
+    monkeypatch.setenv("FREEWHEEL_OFF_SITE_MBIT", "0"), monkeypatch.setenv("FREEWHEEL_RELOCATE_AFTER", "11")
+    with Sites(tmp_path, "--sites=3", "--workers=6") as cluster:
+
+        def advice():
+            obstacle = cluster.ask("GET", f"/v1/simulations/{model}")["error"]
+            return obstacle and "`freewheel simulate` again" in obstacle["message"] and obstacle["message"]
+
+        def third_steps():
+            return {job["model"]: job["state"] for job in cluster.ask("GET", "/v1/jobs") if job["time_step"] == 2}
+
+        command, steps = in_an_endless_step(cluster, tmp_path)
+        model = steps[1]["model"]
+        switch_off_a_site(cluster)
+        told, new = wait_until(advice, "its advice"), cluster.run(*command).json()
+        wait_until(lambda: third_steps().get(new["model"]) == "running", "the new simulation to get as far")
+        wait_until(lambda: third_steps().get(model) == "paused", "the old one to wait where it is")
+        [ended] = cluster.run(*re.search(r"`freewheel (simulations .*)`", told)[1].split()).json()
+        assert (ended["model"], ended["state"], len(ended["certified"])) == (model, "cancelled", 2)
+
+
 def test_a_simulation_moves_in_the_middle_of_a_step(tmp_path):
     with Sites(tmp_path, "--sites=3", "--workers=6") as cluster:
         endless = "--method", "gauss-seidel", "--rtol", 1e-30, "--status-share", 0, "--detach"
@@ -311,8 +369,7 @@ def test_a_simulation_moves_in_the_middle_of_a_step(tmp_path):
         cluster.destroy(cluster.at(2))
         wait_until(lambda: any(site["absent"] for site in cluster.run("workers").json()["sites"]), "its absence")
         twin = cluster.run("rebalance", "days").json()["id"]
-        with promised():
-            wait_until(lambda: twin in {job["model"] for job in cluster.ask("GET", "/v1/jobs")}, "it to move", 15)
+        wait_until(lambda: twin in {job["model"] for job in cluster.ask("GET", "/v1/jobs")}, "it to move", 15)
 
 
 def test_a_simulation_grows_on_after_a_rebalance(tmp_path):

@@ -1,6 +1,5 @@
 """A site is lost under batches and a simulation. Each goes on at the other sites, or says what it waits for and what helps."""
 
-import re
 from types import SimpleNamespace
 
 import pytest
@@ -94,20 +93,19 @@ def test_a_batch_whose_tolerance_is_measured_at_the_lost_site_stays_and_says_so(
     assert scene.cluster.ask("GET", scene.measured)["model"] == scene.model
 
 
-def test_a_simulation_stays_and_its_advice_works(scene):
+def test_a_simulation_in_its_first_step_moves_as_its_advice_says(scene):
     cluster, old = scene.cluster, scene.simulation
-    advice = obstacle_of(scene, f"/v1/simulations/{old['model']}", "`freewheel simulate` again")
-    new = cluster.run(*scene.simulate).json()
 
-    def first_steps():
-        return {job["model"]: job["state"] for job in cluster.ask("GET", "/v1/jobs") if job["time_step"] is None}
+    def first_step():
+        twin = cluster.ask("GET", f"/v1/simulations/{old['model']}")["moved_to"]
+        return twin and any((it["model"], it["state"]) == (twin, "running") for it in cluster.ask("GET", "/v1/jobs"))
 
-    wait_until(lambda: first_steps().get(new["model"]) == "running", "the new simulation to begin")
-    # Had its first step moved without the others, it could not go on when the site returned.
-    wait_until(lambda: first_steps().get(old["model"]) == "paused", "the old one to wait where it is")
-    [ended] = cluster.run(*re.search(r"`freewheel (simulations .*)`", advice)[1].split()).json()
+    obstacle_of(scene, f"/v1/simulations/{old['model']}", "and the simulation goes on at the other sites")
+    cluster.run("rebalance", "years").json()
+    wait_until(first_step, "its first step to run at the other sites")
+    assert old["model"] not in {job["model"] for job in cluster.ask("GET", "/v1/jobs")}
+    [ended] = cluster.run("simulations", "--cancel", old["model"]).json()
     assert (ended["id"], ended["state"]) == (old["id"], "cancelled")
-    cluster.run("simulations", "--cancel", new["model"]).json()
 
 
 def test_a_batch_that_keeps_only_what_is_observed_ends_without_the_site(scene):

@@ -4,8 +4,12 @@ Status: open
 
 Found by: an independent test against MODFLOW.
 
-Tests: none yet. It is a matter of time alone.
+Tests: none. It is a matter of time alone.
 
-**How it shows.** A year of daily steps on 400 cells takes `simulate --here` 14 s, and MODFLOW 0.15.
+**How it showed.** A year of daily steps on 400 cells took `simulate --here` 14 s, and MODFLOW 0.15.
 
-**Cause.** Not traced. A step has a fixed cost of 40 to 120 ms.
+**Cause.** Each step was a job, which waited for two heartbeats of 20 ms, and stored its forcing and its heads.
+
+**Fixed in part.** [Steps go on by themselves](../marching.md). One that repeats its stresses and is not kept takes about 3 ms.
+
+**What is left.** A step with stresses of its own takes about 8 ms, and one that is kept about 12, since each is stored and read through the API.

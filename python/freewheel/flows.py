@@ -25,7 +25,7 @@ NOTHING = dict.fromkeys(WAYS, 0.0)
 
 
 def budget(lines: dict[str, Any]) -> xr.Dataset:
-    return _budgets([lines]).squeeze("zone")
+    return budgets([lines], "zone").squeeze("zone")
 
 
 def zone_budget(zones: list[dict[str, Any]]) -> xr.Dataset:
@@ -37,7 +37,9 @@ def zone_budget(zones: list[dict[str, Any]]) -> xr.Dataset:
     ends = {
         name: ("border", np.array([it[at] for it in borders], int)) for at, name in enumerate(("from_zone", "to_zone"))
     }
-    found = _budgets(list(map(lines, zones))).assign(border_flow=("border", np.array([it[2] for it in borders], float)))
+    found = budgets(list(map(lines, zones)), "zone").assign(
+        border_flow=("border", np.array([it[2] for it in borders], float))
+    )
     return found.assign_coords({"zone": [it["zone"] for it in zones], **ends})
 
 
@@ -54,21 +56,21 @@ def zone_budgets(steps: list[list[dict[str, Any]]]) -> list[xr.Dataset]:
     return [it.rename({name: f"zone_{name}" for name in it if name != "border_flow"}) for it in found]
 
 
-def _budgets(budgets: list[dict[str, Any]]) -> xr.Dataset:
-    kinds = sorted(dict.fromkeys(kind for lines in budgets for kind in lines), key=lambda kind: kind == "other zones")
+def budgets(each: list[dict[str, Any]], along: str) -> xr.Dataset:
+    kinds = sorted(dict.fromkeys(kind for lines in each for kind in lines), key=lambda kind: kind == "other zones")
     found = xr.Dataset(coords={"boundary": np.array(kinds, dtype=object)})
     for way in WAYS:
         found[way] = (
-            ("zone", "boundary"),
-            np.array([[it.get(kind, NOTHING)[way] for kind in kinds] for it in budgets], float),
+            (along, "boundary"),
+            np.array([[it.get(kind, NOTHING)[way] for kind in kinds] for it in each], float),
         )
     for kind, name in SYSTEMS.items():
-        of_zones = [lines.get(kind, {}).get("systems") for lines in budgets]
-        if named := next(filter(None, of_zones), None):
+        of_each = [lines.get(kind, {}).get("systems") for lines in each]
+        if named := next(filter(None, of_each), None):
             found.coords[f"{name}_system"] = _labels([system["name"] for system in named])
             for way in WAYS:
-                flows = [[system[way] for system in systems or [NOTHING] * len(named)] for systems in of_zones]
-                found[f"{name}_{way}"] = ("zone", f"{name}_system"), flows
+                flows = [[system[way] for system in systems or [NOTHING] * len(named)] for systems in of_each]
+                found[f"{name}_{way}"] = (along, f"{name}_system"), flows
     return found
 
 

@@ -23,7 +23,7 @@ from .cluster import Cluster
 from .errors import BadInput
 from .extras import needing
 from .files import temporary_files
-from .flows import Paths, Zones, budget, chosen, paths, zone_budget, zone_budgets, zones_file
+from .flows import Paths, Zones, budget, budgets, chosen, paths, zone_budget, zone_budgets, zones_file
 from .options import JobOptions, job_flags
 from .progress import Count
 from .records import Certificate, Change, Edit, Job, Model, Shortfall
@@ -33,6 +33,9 @@ with needing("xarray"):
 
 AXES = ("y", "x", "layer")
 """In the order in which cells are numbered."""
+_STEP = "solved step"
+"""The dimension of results until they have their times, since a steady model may have a single `time` of its own."""
+Interval = Literal["month", "year", "all"]
 Ends = float | tuple[float, float] | EllipsisType
 
 
@@ -44,6 +47,7 @@ def solve(
     *,
     flows: bool = False,
     variables: Sequence[str] | None = None,
+    statistics: Interval | None = None,
     zones: Zones | None = None,
     files: Paths | None = None,
     x: Ends = ...,
@@ -62,6 +66,7 @@ def solve(
         model: A dataset, a Zarr folder or its zip file, or a NetCDF file. It is read on this machine.
         flows: Also return every flow, `water_table` and `dry`, which docs/flows.md lists.
         variables: Also return only these of them.
+        statistics: Return only the steps that end such an interval, with the statistics of docs/transient.md.
         zones: Also return their budgets, as `State.zone_budget` does, with `zone_` before each inflow and outflow.
         files: Also write these, as `State.to_files` does.
         x, y: Return and write only the cells between these ends, as `State.window` does. Budgets are still of all.
@@ -75,7 +80,7 @@ def solve(
     """
     name = f"layered-{uuid.uuid4().hex[:12]}"
     with temporary_files() as scratch, datasets.opened(model, scratch.folder) as (dataset, store):
-        maps = [str(scratch.folder / "flows.nc")] if flows or variables else []
+        maps = [str(scratch.folder / "flows.nc")] if flows or variables or statistics else []
         options = {"here": not cluster, "send": bool(cluster), "discard": True, "out": scratch.folder / "heads"}
         options |= {"also": paths(files) + maps, "zones": zones_file(zones, scratch.folder), **chosen(flows, variables)}
         options |= _spans(y=y, x=x) if options["also"] else {}
@@ -92,6 +97,7 @@ def solve(
                 max_error=max_error,
                 time_limit=time_limit_s,
                 method=method,
+                statistics=statistics,
                 **options,
             )
         finally:
@@ -99,16 +105,19 @@ def solve(
                 cluster._discard(lambda stored: stored.name.startswith(name))
         command.run("floors", store, scratch.folder / "floors")
         floors = np.fromfile(scratch.folder / "floors").reshape([dataset.sizes[axis] for axis in AXES])
-        results = [_result(dataset, floors, line) for line in lines]
+        result = _result(dataset, floors, lines)
         if zones is not None:
-            pairs = zip(results, zone_budgets([line["zones"] for line in lines]), strict=True)
-            results = [xr.merge(pair, compat="override", join="outer", fill_value=0.0) for pair in pairs]
-        result = results[0]
-        if "time" in dataset.dims:
+            each = zone_budgets([line["zones"] for line in lines])
             # A step with no drains has no lines for their systems.
-            nothing = {name: xr.zeros_like(it) for step in results for name, it in step.items() if "flow" in str(name)}
-            results = [step.assign({name: it for name, it in nothing.items() if name not in step}) for step in results]
-            result = xr.concat(results, dataset["time"], join="outer", fill_value=0.0)
+            nothing = {name: xr.zeros_like(it) for step in each for name, it in step.items()}
+            each = [step.assign({name: it for name, it in nothing.items() if name not in step}) for step in each]
+            pair = result, xr.concat(each, _STEP, join="outer", fill_value=0.0)
+            result = xr.merge(pair, compat="override", join="outer", fill_value=0.0)
+        if "time" in dataset.dims:
+            times = dataset["time"].variable[[line["step"] for line in lines]]
+            result = result.rename({_STEP: "time"}).assign_coords(time=times)
+        else:
+            result = result.squeeze(_STEP)
         for axis, span in _spans(y=y, x=x).items():
             ends = list(map(float, span.split(":")))
             (cells,) = _cells(result, **{axis: {"ends": np.nan_to_num([min(ends), max(ends)])}})
@@ -311,6 +320,7 @@ def simulate(
     chunk: int | None = None,
     by_site: bool = False,
     keep_every: int | None = None,
+    statistics: Interval | None = None,
     discard: bool = False,
     detach: bool = False,
     send: bool = False,
@@ -332,6 +342,7 @@ def simulate(
         files, x, y: Files on this machine that get those steps, as for `State.to_files`.
         flows, variables: What is written, as there.
         keep_every: Keep each so many'th step, in place of `keep`.
+        statistics: Sum those of docs/transient.md over each such interval, and keep the steps that end one.
         discard: Delete each step but the last once it has been written. Such a state has only its certificate.
         detach: Return no states, as soon as the cluster has undertaken the steps. The same call later collects them.
         send: Read the store on this machine, and send the workers their blocks.
@@ -362,6 +373,7 @@ def simulate(
         chunk=chunk,
         by_site=by_site,
         keep_every=keep_every,
+        statistics=statistics,
         discard=discard,
         detach=detach,
         send=send,
@@ -422,35 +434,39 @@ def _simulate(
     return lines
 
 
-def _result(dataset: xr.Dataset, floors: Any, line: dict[str, Any]) -> xr.Dataset:
-    """`floors` are the heads below which the cells are dry, and NaN where they are inactive."""
+def _result(dataset: xr.Dataset, floors: Any, lines: list[dict[str, Any]]) -> xr.Dataset:
+    """Of all the steps. `floors` are the heads below which the cells are dry, and NaN where they are inactive."""
     maps = {name for name, it in dataset.items() if not it.dims and {"crs_wkt", "grid_mapping_name"} & set(it.attrs)}
     dataset = dataset.set_coords(maps | {"dy", "dx"} & set(dataset.variables))
     coordinates = {name: values.compute() for name, values in dataset.coords.items() if set(values.dims) <= set(AXES)}
-    found = np.where(np.isnan(floors), np.nan, np.load(line["out"]).reshape(floors.shape))
-    heads, dry = xr.DataArray(found, coordinates, AXES), int((found < floors + 1e-6).sum())
+    found = np.stack([np.where(np.isnan(floors), np.nan, np.load(it["out"]).reshape(floors.shape)) for it in lines])
+    heads, dry = xr.DataArray(found, coordinates, (_STEP, *AXES)), max(int((it < floors + 1e-6).sum()) for it in found)
     if dry and not dataset.get("upstream_weighting", False):
         message = f"{dry} cells have heads below their bottoms; water hardly enters them from the side without upstream_weighting"
         warnings.warn(message, RuntimeWarning, stacklevel=4)
-    residuals = {"residual": line["absolute_residual"], "relative_residual": line["relative_residual"]}
-    result = budget(line["budget"]).assign(head=heads.transpose("layer", "y", "x"), **residuals)
-    if "observations" in line:
-        result["observation_head"] = _along("observation", dataset, line["observations"]["head"])
-    return result.assign(well_shortfall=_well_shortfall(dataset, line)) if "well_rate" in dataset else result
+    result = budgets([line["budget"] for line in lines], _STEP).assign(
+        head=heads.transpose(_STEP, "layer", "y", "x"),
+        residual=(_STEP, [line["absolute_residual"] for line in lines]),
+        relative_residual=(_STEP, np.array([line["relative_residual"] for line in lines], float)),
+    )
+    if "observations" in lines[0]:
+        result["observation_head"] = _along("observation", dataset, [line["observations"]["head"] for line in lines])
+    return result.assign(well_shortfall=_well_shortfall(dataset, lines)) if "well_rate" in dataset else result
 
 
-def _well_shortfall(dataset: xr.Dataset, line: dict[str, Any]) -> xr.DataArray:
-    lacks = np.zeros(dataset.sizes.get("well", 1))
-    for well in Shortfall.from_json(line.get("shortfall")).wells:
-        lacks[well.well] = well.asked - well.got
+def _well_shortfall(dataset: xr.Dataset, lines: list[dict[str, Any]]) -> xr.DataArray:
+    lacks = np.zeros((len(lines), dataset.sizes.get("well", 1)))
+    for step, line in enumerate(lines):
+        for well in Shortfall.from_json(line.get("shortfall")).wells:
+            lacks[step, well.well] = well.asked - well.got
     return _along("well", dataset, lacks)
 
 
 def _along(table: str, dataset: xr.Dataset, values: ArrayLike) -> xr.DataArray:
-    """A value for each row of the table of wells or of observations. A table of one row need have no dimension."""
+    """Each step's values for the rows of the table of wells or of observations. One row need have no dimension."""
     labels = {name: it.variable.compute() for name, it in dataset.coords.items() if it.dims == (table,)}
-    found = xr.DataArray(np.array(values, dtype=float), labels, table)
-    return found if table in dataset.dims else found.squeeze()
+    found = xr.DataArray(np.array(values, dtype=float), labels, (_STEP, table))
+    return found if table in dataset.dims else found.squeeze(table)
 
 
 def _at_wells(found: dict[str, Any], dimension: str) -> xr.DataArray:

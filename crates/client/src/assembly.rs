@@ -140,6 +140,13 @@ pub fn origin(layout: &Layout) -> Result<&Origin> {
 }
 
 /// Of a transient model as it was first loaded.
+/// The times that a model was loaded with.
+pub async fn loaded_times(layout: &Layout) -> Result<freewheel_layered::results::Timetable> {
+    let times = reopen_grid(origin(layout)?).await?.timetable();
+    let times = layout.legend.times.and_then(|digest| times.vouched_for(digest));
+    times.ok_or_else(|| Error::conflict("the store's times are not on record; load it again under another name"))
+}
+
 pub async fn count_steps(layout: &Layout) -> Result<usize> {
     let origin = origin(layout)?;
     let steps = if origin.step == Some(0) { reopen_grid(origin).await?.steps() } else { 0 };

@@ -63,7 +63,7 @@ use std::{
 };
 
 pub use access::Access;
-pub use assembly::{Assembly, count_steps, origin};
+pub use assembly::{Assembly, count_steps, loaded_times, origin};
 use axum::http::Method;
 pub use batch::Heard;
 use call::Call;
@@ -308,5 +308,7 @@ fn escaped(segment: &str) -> impl std::fmt::Display {
 
 /// How many blocks a client works on at once, and so holds in memory. Fewer than 12 leave a long link idle.
 fn blocks_at_once() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from).clamp(12, 32)
+    // Counting the processors reads several files.
+    static BLOCKS: std::sync::OnceLock<usize> = std::sync::OnceLock::new();
+    *BLOCKS.get_or_init(|| std::thread::available_parallelism().map_or(1, usize::from).clamp(12, 32))
 }

@@ -35,6 +35,9 @@ impl Reader {
         if !content.is_heads() {
             origin(&self.layout)?;
         }
+        if content.needs_statistics() && self.stored.sums.is_none() {
+            return Err(Error::invalid("this result has no statistics; they come of `simulate --statistics`"));
+        }
         // A face to a fixed head is known only to the free cell's equation.
         if content.has_faces() && self.layout.overlap == 0 && self.layout.blocks.len() > 1 {
             return Err(Error::invalid("the flows across faces need blocks that overlap; load it without --overlap 0"));

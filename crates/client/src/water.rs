@@ -46,7 +46,8 @@ impl Reader {
     pub fn stored(&self, block: BlockId) -> BlockBudget {
         let [rows, rhs, heads] = [&self.rows, &self.rhs, &self.values].map(|it| it.pinned().blob(block));
         let past = self.past.as_ref().map(|past| past.pinned().blob(block));
-        BlockBudget { model: self.model, rows, rhs, heads, past, face_rule: self.stored.face_rule }
+        let sums = self.stored.sums.as_ref().filter(|it| block.index() < it.blocks.len()).map(|it| it.blob(block));
+        BlockBudget { model: self.model, rows, rhs, heads, past, sums, face_rule: self.stored.face_rule }
     }
 
     /// Lists at most so many. Each block's are found where it lies, so only they travel.

@@ -68,6 +68,13 @@ impl Dates {
         self.clock().map_or_else(|| time.to_string(), |clock| clock.calendar.format(clock.seconds(time)))
     }
 
+    /// How many months of its time zone have passed at a time, since the year 0.
+    pub(crate) fn months_at(&self, time: f64) -> Option<i64> {
+        let clock = self.clock()?;
+        let [year, month, _] = clock.calendar.date(((clock.seconds(time) + clock.ahead) / DAY).floor() as i64);
+        Some(12 * year + month - 1)
+    }
+
     fn clock(&self) -> Option<Clock> {
         let (units, calendar) = (self.units.to_lowercase(), Calendar::named(&self.calendar)?);
         let (unit, epoch) = units.split_once("since")?;

@@ -45,7 +45,7 @@ enum Before {
 impl<'a> Problem<'a> {
     /// `hashed` has what its stores have been found to hold, by path. `None` if one is neither there nor pinned by its series.
     pub fn new(submission: &'a Submission, model: &Model, hashed: &BTreeMap<String, Hash>) -> Option<Self> {
-        let Submission { request, grown, past, stores } = submission;
+        let Submission { request, grown, past, stores, statistics: _ } = submission;
         // Every field is named, so that no new one can be left out unseen. The coordinator compares guesses and options.
         #[rustfmt::skip]
         let JobRequest {

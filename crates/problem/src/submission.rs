@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use freewheel_model::{Hash, Layout, Origin};
 use freewheel_protocol::{JobId, JobSpec};
-use freewheel_wire::json::{JobRequest, Past, Scenario, SeriesPlan};
+use freewheel_wire::json::{Interval, JobRequest, Past, Scenario, SeriesPlan};
 
 /// It has no JSON form, so no caller can supply anything but the request.
 #[derive(Clone, Debug, Default)]
@@ -16,6 +16,8 @@ pub struct Submission {
     pub past: Option<Past>,
     /// By path, the hash that each of its stores had when its series was begun.
     pub stores: BTreeMap<String, Hash>,
+    /// For a step of a simulation that has any.
+    pub statistics: Option<Interval>,
 }
 
 impl From<JobRequest> for Submission {
@@ -53,7 +55,8 @@ impl Submission {
             }
         };
         let past = past.or(request.needs_initial_heads().then_some(Past::InitialHeads));
-        Self { request, grown: None, past, stores }
+        let statistics = if let SeriesPlan::Simulation(plan) = plan { plan.statistics } else { None };
+        Self { request, grown: None, past, stores, statistics }
     }
 
     /// Whether it asks for the very time step whose equations the model was stored with.

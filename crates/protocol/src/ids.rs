@@ -143,6 +143,13 @@ numbers! {
     TransactionId,
 }
 
+impl SnapshotNumber {
+    /// Where the statistics through its values go. A snapshot that has any is given two numbers.
+    pub(crate) fn sums(self) -> DatasetId {
+        DatasetId(self.0 + 1)
+    }
+}
+
 impl From<SnapshotNumber> for DatasetId {
     fn from(snapshot: SnapshotNumber) -> Self {
         Self(snapshot.0)

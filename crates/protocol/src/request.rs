@@ -248,6 +248,9 @@ pub struct Departure {
     pub changes: Option<Arc<str>>,
     /// See [`JobRecord::timetable`].
     pub timetable: Option<Arc<str>>,
+    /// If it is a step of a simulation with statistics.
+    #[serde(default)]
+    pub weight: Option<crate::Weight>,
 }
 
 // For the options that are off by default, see `JobRequest` in crates/wire/src/json/request.rs.

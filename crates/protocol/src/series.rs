@@ -113,7 +113,19 @@ pub enum ChoreOutcome {
 pub struct Repeat {
     /// See [`JobRecord::timetable`](crate::JobRecord::timetable).
     pub timetable: Option<std::sync::Arc<str>>,
+    pub weight: Option<Weight>,
 }
+
+/// How a step counts in its simulation's [statistics](freewheel_model::statistics).
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Weight {
+    pub duration: f64,
+    /// Steps in a row that have the same are summed together.
+    pub interval: i64,
+}
+
+/// No duration is NaN.
+impl Eq for Weight {}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChoreFailure {

@@ -47,6 +47,7 @@ fn the_job_goes_on_while_every_block_looks_converged_and_the_vector_is_not() {
         guess: Source::Default,
         options,
         member: None,
+        weight: None,
     });
 
     let ending = Simulation::run(&fleet, dice.fork(), async move |simulation| {

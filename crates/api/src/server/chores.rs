@@ -4,6 +4,7 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
+use freewheel_layered::results::Timetable;
 use freewheel_node::containment::{Suspect, contain_future};
 use freewheel_problem::Submission;
 use freewheel_protocol::{
@@ -24,6 +25,7 @@ use super::{
     intake::Intake,
     rescues,
     rights::within,
+    simulations::weight_of,
 };
 use crate::{
     Client, Error, ErrorKind, Result,
@@ -114,7 +116,9 @@ impl Hand {
                 submission.request.key = Some(key.clone());
                 within(rights, self.make(client, chore, plan, *index, submission)).await
             }
-            ChoreWork::Foresee { steps } => within(rights, self.foresee(client, chore, inputs, steps.clone())).await,
+            ChoreWork::Foresee { steps } => {
+                within(rights, self.foresee(client, chore, plan, inputs, steps.clone())).await
+            }
             ChoreWork::Read { job, .. } => within(rights, self.read(client, chore, plan, *job)).await,
             ChoreWork::Relocate | ChoreWork::Resubmit { .. } | ChoreWork::Carry { .. } => {
                 unreachable!("they need no plan")
@@ -153,6 +157,7 @@ impl Hand {
         &self,
         client: &Client,
         chore: &Chore,
+        plan: &SeriesPlan,
         inputs: &Option<Inputs>,
         steps: Range<u32>,
     ) -> Result<ChoreOutcome> {
@@ -160,8 +165,16 @@ impl Hand {
         let is_surveyed = inputs.as_ref().is_some_and(|it| !it.is_partial);
         let repeats = timeout(TIME_TO_FORESEE, client.repeats(&layout, &[], steps, is_surveyed)).await;
         let repeats = repeats.map_err(|_| Error::unavailable("the store is slow"))??;
-        let repeat = |times| Repeat { timetable: Some(json!(times).to_string().into()) };
-        Ok(ChoreOutcome::Foreseen(repeats.into_iter().map(|times| times.map(repeat)).collect()))
+        let by = if let SeriesPlan::Simulation(plan) = plan { plan.statistics } else { None };
+        let repeat = |times: Timetable| {
+            let weight = by.map(|by| weight_of(&times, times.first_step, by)).transpose()?;
+            Ok(Repeat { timetable: Some(json!(times).to_string().into()), weight })
+        };
+        repeats
+            .into_iter()
+            .map(|times| times.map(repeat).transpose())
+            .collect::<Result<_>>()
+            .map(ChoreOutcome::Foreseen)
     }
 
     /// The last member that can use a model which was made for this one.

@@ -8,10 +8,13 @@ use freewheel_node::MAX_BLOB_BYTES;
 use freewheel_protocol::ModelId;
 use utoipa_axum::routes;
 
-use super::{Routes, Worker, blocks::receive};
+use super::{
+    Routes, Worker,
+    blocks::{receive, row_ids},
+};
 use crate::{
     Client, Error, Result, blocking,
-    json::{GetFlows, GetFrame, GetGeometry, Which, ZoneOrder},
+    json::{Extent, GetFlows, GetFrame, GetGeometry, Which, ZoneOrder},
 };
 
 pub(super) fn routes() -> Routes {
@@ -33,7 +36,18 @@ async fn flows(State(gateway): Worker, body: Body) -> Result<Bytes> {
     let _turn = gateway.makings.acquire().await;
     of.past.take_if(|_| !content.has(Variable::Gain(Exchange::Storage)));
     let (intake, vectors) = gateway.vectors(&of).await?;
-    blocking(move || Ok(Piece::encode(&intake.pieces(vectors, grid, &around, &windows, &content)?))).await
+    let sums = match of.sums.filter(|_| Variable::STATISTICS.into_iter().any(|it| content.has(it))) {
+        Some(sums) => Some(tokio::try_join!(row_ids(&gateway, of.rows, Extent::Own), gateway.blob(sums))?),
+        None => None,
+    };
+    let make = move || {
+        let mut pieces = intake.pieces(vectors, grid, &around, &windows, &content)?;
+        if let Some(((ids, sums), origin)) = sums.zip(layout.origin.as_ref()) {
+            Piece::add_statistics(&mut pieces, (grid, origin), (&ids, sums), &content)?;
+        }
+        Ok(Piece::encode(&pieces))
+    };
+    blocking(make).await
 }
 
 /// Some blocks' parts in the budgets of zones. The bodies are binary, and private to a release of Freewheel.

@@ -8,10 +8,11 @@ use axum::{
     Extension, Json,
     extract::{Path, Query, State},
 };
+use freewheel_layered::results::{Interval, Timetable};
 use freewheel_model::{Hash, Layout, Origin};
 use freewheel_problem::Submission;
 use freewheel_protocol::{
-    Catalog, JobId, ModelId, ModelRecord, SeriesRecord, SeriesRequest, SeriesSpec, SeriesState, keys,
+    Catalog, JobId, ModelId, ModelRecord, SeriesRecord, SeriesRequest, SeriesSpec, SeriesState, Weight, keys,
 };
 use utoipa_axum::routes;
 
@@ -21,6 +22,10 @@ use crate::{
     client::{PastOrder, count_steps},
     json::{Follows, Inputs, Past, Plan, SeriesPlan, Simulation, Survey},
 };
+
+/// A step of so few cells takes no longer to solve than to read, so more results may wait for their reader.
+const FEW_CELLS: u64 = 20_000;
+const RESULTS_OF_FEW_CELLS: u32 = 8;
 
 pub(super) fn routes() -> Routes {
     Routes::new().routes(routes!(simulations, start)).routes(routes!(simulation)).routes(routes!(cancel_simulation))
@@ -126,7 +131,11 @@ async fn start(
     let text = same
         .filter(|old| has_same_pace && old.spec.length as usize == steps)
         .map_or_else(|| plan.text(), |old| old.spec.plan.clone());
-    let mut spec = SeriesSpec::new(name, model.id, text, steps as u32, true, plan.conduct(!gateway.is_served()));
+    let mut conduct = plan.conduct(!gateway.is_served());
+    if conduct.is_paced && model.active <= FEW_CELLS {
+        conduct.window = RESULTS_OF_FEW_CELLS;
+    }
+    let mut spec = SeriesSpec::new(name, model.id, text, steps as u32, true, conduct);
     spec.inputs = inputs.map(|inputs| serde_json::json!(inputs).to_string()).unwrap_or_default();
     let (again, extends) = (again.into_iter().map(JobId).collect(), same.map(|old| (old.id, old.spec.length)));
     let request = SeriesRequest { again, extends, from_job, needs_start: true, ..SeriesRequest::new(spec, follows) };
@@ -224,6 +233,11 @@ async fn cancel_simulation(
     };
     tokio::try_join!(gateway.check_same_model(&name, &model, follows), gateway.check_same_attempt(&series, follows))?;
     Simulation::of(&*gateway.cancel_series(&client, &series).await?, &model).map(Json)
+}
+
+/// How a step counts in statistics by this interval.
+pub(super) fn weight_of(times: &Timetable, step: u32, by: Interval) -> Result<Weight> {
+    Ok(times.place_of(step, by).map(|(duration, interval)| Weight { duration, interval })?)
 }
 
 fn mask(layout: &Layout) -> Option<Hash> {

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use freewheel_certificate::Side;
 use freewheel_model::{Slab, Zone};
 use freewheel_protocol::{Dataset, JobRecord, SnapshotNumber};
+use futures::future::OptionFuture;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
@@ -53,6 +54,8 @@ async fn vector(State(gateway): Worker, Path(id): Path<u64>, Query(which): Query
         let Some(past) = job.past() else { return Ok(None) };
         gateway.pinned(past, model).await.map(Some)
     };
+    let sums = OptionFuture::from(job.sums().filter(|_| certificate.is_some()).map(|it| gateway.pinned(it, model)));
+    let sums = sums.await.transpose()?;
     // The layout is what a client asks for next.
     let (values, rows, rhs, past, _) =
         tokio::try_join!(gateway.pinned(chosen, model), rows, gateway.pinned(rhs, model), past, gateway.layout(model))?;
@@ -76,6 +79,7 @@ async fn vector(State(gateway): Worker, Path(id): Path<u64>, Query(which): Query
         rows,
         rhs,
         past,
+        sums,
         inactive_wells,
     }))
 }

@@ -1,12 +1,12 @@
 //! Solving a layered groundwater model in Zarr, and following those that a cluster is solving.
 
-use std::{cell::RefCell, mem::ManuallyDrop, path::PathBuf};
+use std::{cell::RefCell, collections::BTreeSet, mem::ManuallyDrop, path::PathBuf};
 
 use freewheel_api::{
     Cut, ErrorKind, KnownAs, Layered, Prepared, Progress, ReadBy, Saved, Source, TimeSlot,
     json::{self, Job, Plan, Which},
 };
-use freewheel_layered::results::{Timetable, When};
+use freewheel_layered::results::{Interval, Timetable, When};
 use freewheel_model::{Hash, Layout, Origin};
 use freewheel_protocol::Priority;
 use serde::Serialize;
@@ -38,6 +38,7 @@ Examples:
   freewheel simulate valley.zarr --here --flows --out flows.nc --zones provinces.npy
   freewheel simulate s3://models/valley.zarr --out s3://results/heads.zarr
   freewheel simulate /data/years.zarr --detach --keep-every 12
+  freewheel simulate /data/days.zarr --statistics year --out /data/yearly.zarr
 
 docs/models.md lists the variables. --out writes 0.npy, 1.npy and so on, by y, then x, then layer.
 If it ends in .zarr, the workers write one store there, which xarray opens once the last step is in it.
@@ -82,6 +83,10 @@ pub struct Simulate {
     // Off by default: see `Plan::keep` in crates/wire/src/json/simulation.rs.
     #[arg(long, conflicts_with_all = ["keep", "keep_every"])]
     keep_last: bool,
+    /// Sum the mean, least, greatest and trend of heads and of depths to water, by month, year or all. Keeps the step that ends each
+    // Off by default: see `Plan::statistics` in crates/wire/src/json/simulation.rs.
+    #[arg(long, value_name = "INTERVAL", conflicts_with = "send")]
+    statistics: Option<Interval>,
     /// Leave out the water budgets
     // It saves summing each step's budget. It is off by default because that is done while the next step is solved, and
     // reads no model. Turn it on if nobody reads the budgets. Its own gain was not measured; twelve budgets took 9.3 s,
@@ -106,6 +111,7 @@ pub struct Simulate {
 
 #[derive(Serialize)]
 struct State<'a> {
+    step: usize,
     time: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     date: Option<String>,
@@ -126,6 +132,16 @@ impl Simulate {
     pub async fn run(mut self, output: Output) -> Result {
         if self.job.x0.is_some() {
             return Err(Failure::bad_input("a layered model takes no --x0"));
+        }
+        if self.statistics.is_some() {
+            self.outputs.default_to_statistics(self.keeping.out.as_deref());
+        }
+        match (self.statistics, self.outputs.have_statistics()) {
+            (None, (_, true)) => return Err(Failure::bad_input("those variables need --statistics")),
+            (Some(_), (false, _)) if self.here || self.keeping.discard => {
+                return Err(Failure::bad_input("the statistics would be lost; write them to a .zarr, .nc or .tif"));
+            }
+            _ => {}
         }
         let writing = self.outputs.writing(self.keeping.out.take())?;
         let destination = writing.store;
@@ -148,13 +164,21 @@ impl Simulate {
 
         let (times, timetable) = (&model.summary.times, model.summary.timetable());
         let every = |every: u32| (every - 1..times.len() as u32).step_by(every as usize).collect();
+        let mut keep = self.keep.clone().or(self.keep_every.map(every)).or(self.keep_last.then(Vec::new));
+        if let Some(by) = self.statistics {
+            let ends = timetable.ends_of(by).map_err(freewheel_api::Error::from)?;
+            keep = Some(BTreeSet::from_iter(keep.into_iter().flatten().chain(ends)).into_iter().collect());
+        }
         let plan = Plan {
             each: json::JobRequest { from_job: self.from_job, ..usual },
             from_heads: self.from_heads.as_deref().map(store_path).transpose()?,
-            keep: self.keep.clone().or(self.keep_every.map(every)).or(self.keep_last.then(Vec::new)),
+            keep,
+            statistics: self.statistics,
             ..Plan::default()
         };
-        if self.detach && times.is_empty() {
+        if self.statistics.is_some() && times.is_empty() {
+            return Err(Failure::bad_input("this model has no times, and so no statistics through them"));
+        } else if self.detach && times.is_empty() {
             return Err(Failure::bad_input("this model has no times; `load` it, and `submit` it without --wait"));
         }
         if self.detach {
@@ -252,6 +276,7 @@ impl Simulate {
             let name = date.clone().or(time.map(|time| format!("time {time}"))).unwrap_or("steady state".into());
             let warning = warning.clone();
             let mut state = State {
+                step,
                 time,
                 date,
                 observations: None,
@@ -363,6 +388,7 @@ fn time_slot(
     let origin = prepared.layout.origin.as_ref()?;
     let simulation = [json!(origin.variables), json!(plan)].into_iter().chain(prepared.further_inputs()).collect();
     let lineage = json!([prepared.first.id, origin.variables, plan.each, prepared.plan.stores, plan.keep.is_some()]);
+    let lineage = plan.statistics.map_or(lineage.clone(), |by| json!([lineage, by]));
     let earlier = Vec::from_iter(kept.clone().take_while(|&earlier| earlier < step).map(|earlier| known[earlier]));
     let wants_last_time = plan.keep.as_ref().is_none_or(|keep| keep.iter().any(|&it| it as usize + 1 == times.len()));
     let (times, steps) = kept.map(|step| (times[step], step as u32)).collect();

@@ -1,4 +1,4 @@
-//! The shapes of a model's cells, which MODFLOW's grid and budget files need. No tile keeps them, so they come from its store.
+//! The shapes of a model's cells, which MODFLOW's grid and budget files and depths to water need. No tile keeps them, so they come from its store.
 
 use std::collections::BTreeMap;
 
@@ -80,7 +80,7 @@ fn check_unchanged(aquifer: &Aquifer, origin: &Origin, name: &str) -> Result<()>
     match found.contains(loaded) {
         true => Ok(()),
         false => Err(invalid!(
-            "MODFLOW's files need all of the {name} that was loaded, and {} has it no longer",
+            "depths and MODFLOW's files need all of the {name} that was loaded, and {} has it no longer",
             origin.store
         )),
     }

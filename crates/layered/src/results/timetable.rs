@@ -47,7 +47,7 @@ impl Timetable {
     }
 
     /// Its first steps, if they have this digest.
-    pub(super) fn vouched_for(&self, digest: (usize, Hash)) -> Option<Self> {
+    pub fn vouched_for(&self, digest: (usize, Hash)) -> Option<Self> {
         Some(Self { ends: self.ends.get(..digest.0)?.into(), ..self.clone() }).filter(|it| it.digest() == digest)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, str::FromStr, sync::Arc};
 
-use freewheel_model::{Origin, groundwater::Exchange};
+use freewheel_model::{Origin, groundwater::Exchange, statistics::Statistic};
 use serde::{Deserialize, Serialize};
 
 use crate::sensitivity::{Gradient, Parameter};
@@ -20,6 +20,9 @@ pub enum Variable {
     Support,
     /// The derivative of an objective.
     By(Parameter),
+    /// Through the steps of an interval, up to this one.
+    OfHead(Statistic),
+    OfDepth(Statistic),
 }
 
 /// Which variables are wanted.
@@ -35,7 +38,7 @@ use Variable::*;
 
 /// Each one's name and meaning, and the variable that a model must have for it to be among its flows.
 #[rustfmt::skip]
-const VARIABLES: [(Variable, &str, &str, &str); 16] = [
+const VARIABLES: [(Variable, &str, &str, &str); 24] = [
     (Head, "head", "hydraulic head", "k"),
     (WaterTable, "water_table", "head in the highest cell that is not dry", "k"),
     (Dry, "dry", "whether the cell is dry", "k"),
@@ -52,12 +55,33 @@ const VARIABLES: [(Variable, &str, &str, &str); 16] = [
     (Gain(Exchange::Evapotranspiration), "evapotranspiration_flow", "inflow from evapotranspiration", "evapotranspiration_rate"),
     (Gain(Exchange::Edits), "edit_flow", "inflow from a scenario's edits", ""),
     (Support, "support_flow", "inflow that holds up the head of a dry cell", "convertible"),
+    (OfHead(Statistic::Mean), "head_mean", "mean head in the interval so far", ""),
+    (OfHead(Statistic::Lowest), "head_min", "lowest head in the interval so far", ""),
+    (OfHead(Statistic::Highest), "head_max", "highest head in the interval so far", ""),
+    (OfHead(Statistic::Trend), "head_trend", "rate at which the head rose in the interval so far", ""),
+    (OfDepth(Statistic::Mean), "depth_mean", "mean depth to water in the interval so far", ""),
+    (OfDepth(Statistic::Lowest), "depth_min", "least depth to water in the interval so far", ""),
+    (OfDepth(Statistic::Highest), "depth_max", "greatest depth to water in the interval so far", ""),
+    (OfDepth(Statistic::Trend), "depth_trend", "rate at which the depth to water grew in the interval so far", ""),
 ];
 
 impl Variable {
     pub const WELL_FLOW: Self = Gain(Exchange::Wells);
     /// By axis.
     pub const FACES: [Self; 3] = [FlowY, FlowX, FlowDown];
+    pub const STATISTICS: [Self; 8] = {
+        use Statistic::*;
+        [
+            OfHead(Mean),
+            OfHead(Lowest),
+            OfHead(Highest),
+            OfHead(Trend),
+            OfDepth(Mean),
+            OfDepth(Lowest),
+            OfDepth(Highest),
+            OfDepth(Trend),
+        ]
+    };
 
     pub fn name(self) -> &'static str {
         self.entry().1
@@ -73,7 +97,7 @@ impl Variable {
     }
 
     pub fn has_layers(self) -> bool {
-        !matches!(self, WaterTable | By(Parameter::Recharge))
+        !matches!(self, WaterTable | By(Parameter::Recharge) | OfDepth(_))
     }
 
     /// The boundary along whose systems it lies, if the model names any.
@@ -87,7 +111,7 @@ impl Variable {
 
     /// Its value where no block gives it one.
     pub fn fill(self) -> f64 {
-        if matches!(self, Head | WaterTable | By(_)) { f64::NAN } else { 0.0 }
+        if matches!(self, Head | WaterTable | By(_) | OfHead(_) | OfDepth(_)) { f64::NAN } else { 0.0 }
     }
 
     fn entry(self) -> (Self, &'static str, &'static str, &'static str) {
@@ -121,6 +145,11 @@ impl Content {
 
     pub fn has(&self, variable: Variable) -> bool {
         if let Self::Only(wanted) = self { wanted.contains(&variable) } else { true }
+    }
+
+    /// Whether it names any statistic, which only some results have.
+    pub fn needs_statistics(&self) -> bool {
+        matches!(self, Self::Only(wanted) if wanted.iter().any(|it| Variable::STATISTICS.contains(it)))
     }
 
     /// Whether a block needs the heads around it.

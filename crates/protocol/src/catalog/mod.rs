@@ -39,7 +39,7 @@ pub use lineage::{Leap, Lineage, Mark};
 pub use numbers::{Doubt, Enrolled, FolderTag, Numbers, SiteRecord, SiteRoster};
 pub use records::{
     Checkpoint, Dataset, Enclosing, Event, FolderRecord, FormerModel, JobRecord, JobState, Manifest, Milestone,
-    ModelRecord, OwnMatrix, Registration, Report,
+    ModelRecord, OwnMatrix, Registration, Report, Statistics,
 };
 pub use references::{Reference, Target};
 use serde::Serialize;

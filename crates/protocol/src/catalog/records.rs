@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{JobKind, Owner, StoreDistance, VoterId};
 use crate::{
-    BlobName, Culprit, DatasetId, Derivation, JobId, JobOptions, JobSpec, Membership, ModelId, SnapshotNumber, WorkerId,
+    BlobName, Culprit, DatasetId, Derivation, JobId, JobOptions, JobSpec, Membership, ModelId, SnapshotNumber, Weight,
+    WorkerId,
 };
 
 /// A record is written whole at every change, so its lists are bounded.
@@ -288,6 +289,24 @@ pub struct JobRecord {
     /// Any free levels of its result were confirmed by a survey of that very vector. Up to format 11 none were.
     #[serde(default)]
     pub confirms_levels: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub statistics: Option<Box<Statistics>>,
+}
+
+/// A step's part in its simulation's statistics.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Statistics {
+    pub weight: Weight,
+    /// Until it has ended, the sums of the step before, if that is in the same interval.
+    pub before: Option<Dataset>,
+    /// Its own, once it has converged.
+    pub sums: Option<Dataset>,
+}
+
+impl Statistics {
+    pub(crate) fn of(weight: Weight) -> Box<Self> {
+        Self { weight, before: None, sums: None }.into()
+    }
 }
 
 /// A model that a job has left for a twin. Blocks never change their sites, so the vectors of its reports until then stay there.
@@ -412,6 +431,7 @@ impl JobRecord {
             fences: None,
             holds_lone_cells: false,
             confirms_levels: false,
+            statistics: spec.departure.as_ref().and_then(|it| it.weight).map(Statistics::of),
         }
     }
 
@@ -496,6 +516,23 @@ impl JobRecord {
         self.is_time_step() && self.guess.is_none()
     }
 
+    /// Whether it adds to the statistics of the step before.
+    pub(crate) fn adds_to(&self, before: &Self) -> bool {
+        let [own, its] = [self, before].map(|job| job.statistics.as_ref().map(|it| it.weight.interval));
+        own.is_some() && own == its
+    }
+
+    /// Gives it its past, if the step before has been certified.
+    pub(crate) fn go_on_from(&mut self, before: &Self) {
+        let sums = before.sums().filter(|_| self.adds_to(before));
+        (self.from_job, self.guess) = (Some(before.id), before.result);
+        self.statistics.iter_mut().for_each(|it| it.before = sums);
+    }
+
+    pub fn sums(&self) -> Option<Dataset> {
+        self.statistics.as_ref()?.sums
+    }
+
     pub(crate) fn add_report(&mut self, report: Report, audited: Option<Dataset>) {
         assert!(self.report.is_none_or(|last| last.snapshot < report.snapshot), "snapshot numbers only rise");
         self.report = Some(report);
@@ -533,6 +570,7 @@ impl JobRecord {
         (self.state, self.message, self.missing_blocks, self.enclosing) = (state, message, Vec::new(), None);
         (self.attempt, self.levelling, self.original) = (None, None, None);
         self.witness = self.witness.filter(|_| state == JobState::Converged);
+        self.statistics.iter_mut().for_each(|it| it.before = None);
     }
 
     /// What its strategy has found, as far as that is recorded here and with its model.
@@ -574,6 +612,7 @@ impl JobRecord {
             self.levelling.map(|it| it.heads),
             self.result,
             self.witness,
+            self.statistics.as_ref().and_then(|it| it.before.or(it.sums)),
         ]
         .into_iter()
         .flatten()

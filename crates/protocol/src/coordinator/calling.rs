@@ -7,7 +7,7 @@ use freewheel_strategy::Purpose;
 
 use super::{Coordinator, run::Run, sites::Sites, snapshot::Snapshot};
 use crate::{
-    JobId, SnapshotNumber, Time,
+    JobId, Time,
     notice::{Aim, SnapshotOrder, Subject},
 };
 
@@ -54,7 +54,7 @@ impl Coordinator {
         }
         let is_wanted = purpose != Purpose::Status || options.audit || run.job.strategy.is_worried();
         let order = SnapshotOrder {
-            number: SnapshotNumber(self.ledger.take_number()),
+            number: self.ledger.take_snapshot_number(run.order.summing.is_some()),
             keep: is_of_iterate && is_wanted,
             noise: if is_of_iterate { run.noise(options.tolerance, target.norm) } else { 0.0 },
             is_pressing: purpose == Purpose::Finish && run.timing.is_confident() && !run.is_linearised(),

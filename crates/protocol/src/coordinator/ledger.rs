@@ -16,8 +16,8 @@ use bytes::Bytes;
 use super::numbering::Numbering;
 use crate::{
     ArchivedJob, Catalog, Dataset, DatasetId, Deletions, Delta, Deltas, JobId, JobRecord, Manifest, Outcome, Output,
-    Refusal, SeriesId, StoreSpace, Term, Transaction, TransactionId, UnreadableEntry, catalog::in_step_with, keys,
-    name_bytes, worker::Outputs,
+    Refusal, SeriesId, SnapshotNumber, StoreSpace, Term, Transaction, TransactionId, UnreadableEntry,
+    catalog::in_step_with, keys, name_bytes, worker::Outputs,
 };
 
 /// No one step of the coordinator takes more numbers than this.
@@ -192,6 +192,12 @@ impl Ledger {
 
     pub fn take_number(&mut self) -> u64 {
         self.numbering.free.next().expect("each step begins with numbers to spare")
+    }
+
+    pub fn take_snapshot_number(&mut self, has_sums: bool) -> SnapshotNumber {
+        let number = SnapshotNumber(self.take_number());
+        has_sums.then(|| self.take_number());
+        number
     }
 
     /// No number from here on has been given out.

@@ -166,9 +166,15 @@ impl Coordinator {
         // Even one that is not being kept, since it will be if it passes, and a dead number cannot come back to life.
         for (run, snapshot) in self.runs.values().filter_map(|run| Some((run, run.snapshot.as_ref()?))) {
             need(snapshot.order.number.into(), run.order.model, snapshot.order.keep, None);
+            run.order
+                .summing
+                .inspect(|_| need(snapshot.order.number.sums(), run.order.model, snapshot.order.keep, None));
         }
         for (run, march) in self.runs.values().filter_map(|run| Some((run, run.march.as_ref()?))) {
-            march.order.steps.iter().for_each(|step| need(step.snapshot.into(), run.order.model, step.keep, None));
+            for step in &march.order.steps {
+                need(step.snapshot.into(), run.order.model, step.keep, None);
+                step.summing.inspect(|_| need(step.snapshot.sums(), run.order.model, step.ends_a_group, None));
+            }
         }
         datasets
     }

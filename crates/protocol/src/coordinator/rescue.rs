@@ -224,12 +224,13 @@ impl Coordinator {
         let catalog = &self.ledger.wanted;
         let is_stranded = |model| catalog.layouts.get(&model).is_some_and(|layout| sites.away(layout).is_some());
         let jobs = || catalog.jobs.values().filter(|job| is_stranded(job.model) && self.may_move(job));
-        let batches = catalog.series.values().filter(|series| {
+        let series = catalog.series.values().filter(|series| {
+            let is_free = !series.spec.is_chain && series.spec.start.is_none_or(|it| !it.is_needed);
             series.state == SeriesState::Running
-                && !series.spec.is_chain
-                && series.spec.start.is_none_or(|it| !it.is_needed)
+                && is_stranded(series.model())
+                && (is_free || self.can_leave(series, sites))
         });
-        let wanted = jobs().map(|job| job.model).chain(batches.map(|it| it.model()));
+        let wanted = jobs().map(|job| job.model).chain(series.map(|it| it.model()));
         let wanted = BTreeSet::from_iter(wanted.chain(self.rescues.asked_for.keys().copied()));
         let models = wanted.into_iter().filter(|&it| is_stranded(it)).filter_map(|it| self.needs_a_twin(it, sites));
         let repeats = jobs().filter(|job| job.original.is_some()).filter_map(|job| {

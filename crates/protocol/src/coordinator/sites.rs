@@ -242,6 +242,11 @@ impl Sites {
         layout.block_ids().map(|block| receipts.get_mut(layout.site_of(block))?.next().copied()).collect()
     }
 
+    /// Whether there are receipts for these very hashes of what a snapshot has made.
+    pub fn have_stored(&self, layout: &Layout, dataset: DatasetId, hashes: &Manifest) -> bool {
+        self.stored(layout, dataset, dataset.0).is_some_and(|receipts| receipts == *hashes)
+    }
+
     /// Whether every site has the manifests of these datasets on enough machines.
     pub fn have_filed(&self, layout: &Layout, datasets: &[DatasetId]) -> bool {
         let has_filed = |site: &String, dataset| self.state(site).is_some_and(|it| it.storage.filed.contains(dataset));

@@ -24,6 +24,8 @@ pub(super) struct Tallied {
     pub sighting: Sighting,
     /// The hashes of the values that were tallied.
     pub frozen: Manifest,
+    /// And of the statistics through them, if the job has any.
+    pub sums: Option<Manifest>,
 }
 
 impl Coordinator {
@@ -61,7 +63,7 @@ impl Coordinator {
         &mut self,
         now: Time,
         id: JobId,
-        notice::Tallied { tally, islands, .. }: &notice::Tallied,
+        tallied @ notice::Tallied { tally, islands, .. }: &notice::Tallied,
     ) -> Result<(), Void> {
         let (run, catalog) = (self.runs.get_mut(&id).expect("only a run has snapshots"), &self.ledger.wanted);
         let (snapshot, manifests) = (run.snapshot.as_mut().expect("it has been tallied"), &catalog.manifests);
@@ -102,7 +104,10 @@ impl Coordinator {
         let (is_of_solution, purpose) = (aim == Aim::Solution, snapshot.purpose);
         let is_stored_anyway = is_of_solution && catalog.jobs[&id].options.audit;
         let sighting = Sighting { is_of_solution, purpose, residual, clearance, enclosure, is_stored_anyway };
-        snapshot.tallied = Some(Tallied { at: now, sighting, frozen: tally.frozen().values().copied().collect() });
+        let before = run.order.sums_before().map(|before| &manifests[&before]);
+        let sums = run.order.summing.map(|_| tallied.sums_after(before).ok_or(Void::WrongInput)).transpose()?;
+        snapshot.tallied =
+            Some(Tallied { at: now, sighting, frozen: tally.frozen().values().copied().collect(), sums });
         Ok(())
     }
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use freewheel_iteration::{Payload, Readiness, UnitId};
-use freewheel_model::{BlockId, Slab};
+use freewheel_model::{BlockId, Hash, Slab};
 
 use super::{
     held::Held,
@@ -29,6 +29,10 @@ pub(super) struct Cut {
     untallied: Option<Held>,
     /// If it is a vector that is held.
     pub values: Option<Blob>,
+    /// It is not tallied before it has been [added](super::summing) to the statistics.
+    pub owes_sums: bool,
+    pub sums_before: Option<Hash>,
+    pub sums: Option<Blob>,
     pub sweeps: u64,
     pub tally: Option<Tallied>,
 }
@@ -66,8 +70,10 @@ impl Troupe {
             self.work.snapshot.is_some() || self.snapshot_heard.is_none_or(|(_, at)| now >= at + LONGEST_DELAY);
         let mut idle = self.residents.values().filter(|it| it.task.is_none() && (has_time || it.has_spoken()));
         let (id, borders) = idle.find_map(|resident| {
-            let cut =
-                resident.cut.as_ref().filter(|cut| cut.untallied.is_some() && self.keeps(cut.snapshot).is_some())?;
+            let cut = resident
+                .cut
+                .as_ref()
+                .filter(|cut| cut.untallied.is_some() && !cut.owes_sums && self.keeps(cut.snapshot).is_some())?;
             Some((resident.id, cut.borders(resident.id, mailbox)?))
         })?;
         let cut = self.residents.get_mut(&id)?.cut.as_mut()?;
@@ -82,9 +88,12 @@ impl Troupe {
             let is_early = |cut: &Cut| self.work.snapshot.is_some_and(|order| order.number < cut.snapshot);
             resident.cut.take_if(|cut| self.keeps(cut.snapshot).is_none() && !is_early(cut));
             resident.earlier_cuts.retain(|cut| self.keeps(cut.snapshot).is_some());
-            let cuts = resident.earlier_cuts.iter_mut().chain(&mut resident.cut);
-            for blob in cuts.filter(|cut| self.keeps(cut.snapshot) == Some(true)).flat_map(|cut| &mut cut.values) {
-                blob.keep(now, resident.duty.mirror, shelf, out);
+            for cut in resident.earlier_cuts.iter_mut().chain(&mut resident.cut) {
+                let blobs =
+                    [&mut cut.values, &mut cut.sums].into_iter().zip(self.keeps(cut.snapshot).unwrap_or_default());
+                for blob in blobs.filter_map(|(blob, is_kept)| blob.as_mut().filter(|_| is_kept)) {
+                    blob.keep(now, resident.duty.mirror, shelf, out);
+                }
             }
             // It is read ahead, to be at hand once the block is frozen.
             resident.id.block().and_then(|block| self.next_forcing(block)).inspect(|&name| _ = shelf.fetch(name, out));
@@ -94,18 +103,20 @@ impl Troupe {
 }
 
 impl Resident {
-    pub fn handle_frozen(&mut self, snapshot: SnapshotNumber, frozen: Held, mailbox: &mut Mailbox) {
+    pub fn handle_frozen(&mut self, snapshot: SnapshotNumber, frozen: Held, has_sums: bool, mailbox: &mut Mailbox) {
         for (neighbour, border) in frozen.borders() {
             self.write(neighbour.into(), Lane::Border, snapshot.0, Payload::Values(border), mailbox);
         }
         let vector = if let Held::Vector(vector) = &frozen { Some(vector) } else { None };
         let values = vector.zip(self.id.block()).map(|(vector, block)| {
             let name = BlobName { dataset: snapshot.into(), block, hash: vector.hash() };
-            Blob { name, bytes: vector.values().bytes().clone(), saved: None }
+            Blob::new(name, vector.values().bytes().clone())
         });
         self.last_frozen = values.as_ref().map(|blob| blob.name);
         self.last_step.iter_mut().for_each(|step| step.frozen = self.last_frozen.map(|name| name.hash));
-        let cut = Cut { snapshot, untallied: Some(frozen), values, sweeps: self.progress.sweeps, tally: None };
+        let (owes_sums, sweeps) = (has_sums && values.is_some(), self.progress.sweeps);
+        let (sums_before, sums, tally) = (None, None, None);
+        let cut = Cut { snapshot, untallied: Some(frozen), values, owes_sums, sums_before, sums, sweeps, tally };
         self.earlier_cuts.extend(self.cut.replace(cut).filter(|former| former.snapshot < snapshot));
     }
 
@@ -133,6 +144,10 @@ impl Cut {
 }
 
 impl Blob {
+    pub fn new(name: BlobName, bytes: Bytes) -> Self {
+        Self { name, bytes, saved: None }
+    }
+
     /// Saves it, and again if that failed or if the mirror has changed.
     fn keep(&mut self, now: Time, mirror: Mirror, shelf: &mut Shelf, out: &mut Outputs) {
         let failed = |when| now >= when + RETRY && !shelf.is_saved_or_saving(&self.name);

@@ -56,10 +56,14 @@ impl Troupe {
         }
     }
 
-    /// Whether a snapshot's values are to be stored, unless it is over.
-    pub fn keeps(&self, snapshot: SnapshotNumber) -> Option<bool> {
-        let steps = self.march.iter().flat_map(|it| &it.order.steps).map(|step| (step.snapshot, step.keep));
-        let mut all = steps.chain(self.work.snapshot.map(|order| (order.number, order.keep)));
+    /// Whether a snapshot's values and its sums are to be stored, unless it is over.
+    pub fn keeps(&self, snapshot: SnapshotNumber) -> Option<[bool; 2]> {
+        let steps = self
+            .march
+            .iter()
+            .flat_map(|it| &it.order.steps)
+            .map(|step| (step.snapshot, [step.keep, step.ends_a_group]));
+        let mut all = steps.chain(self.work.snapshot.map(|order| (order.number, [order.keep; 2])));
         all.find(|&(number, _)| number == snapshot).map(|(_, keep)| keep)
     }
 
@@ -102,20 +106,21 @@ impl Troupe {
             self.snapshot_heard.is_none_or(|(it, at)| it != snapshot.number || now < at + snapshot.patience);
         let mut duties = Vec::new();
         for id in Vec::from_iter(self.residents.keys().copied()) {
-            let (rhs, past) = match id.block() {
+            duties.push(match id.block() {
                 Some(block) => {
-                    let cut = self.residents[&id].cut.as_ref().filter(|cut| cut.snapshot == snapshot.number)?;
-                    (Some(self.next_forcing(block)?.hash), Some(cut.values.clone()?))
+                    let cut = self.residents[&id].cut.as_ref();
+                    let cut = cut.filter(|cut| cut.snapshot == snapshot.number && !cut.owes_sums)?;
+                    (Some(self.next_forcing(block)?.hash), [Some(cut.values.clone()?), cut.sums.clone()])
                 }
                 None if seeks_accord && !self.residents.get_mut(&id)?.seek_accord(snapshot.number) => return None,
-                None => (None, None),
-            };
-            duties.push((rhs, past));
+                None => (None, [None, None]),
+            });
         }
-        for (resident, (rhs, values)) in self.residents.values_mut().zip(duties) {
-            let past = values.as_ref().map(|it| it.name);
-            values.into_iter().for_each(|it| shelf.handle_loaded(it.name, it.bytes));
-            resident.renew(Duty { late: false, rhs, past, guess: past, centre: None, ..resident.duty }, mailbox);
+        for (resident, (rhs, blobs)) in self.residents.values_mut().zip(duties) {
+            let [past, sums_before] = blobs.each_ref().map(|blob| blob.as_ref().map(|it| it.name));
+            blobs.into_iter().flatten().for_each(|it| shelf.handle_loaded(it.name, it.bytes));
+            let duty = Duty { late: false, rhs, past, sums_before, guess: past, centre: None, ..resident.duty };
+            resident.renew(duty, mailbox);
         }
         (self.ahead_of, self.work.run) = (Some(self.ordered()), run.followed_by(next, snapshot.number));
         self.effort = Progress::of(next.run);

@@ -29,6 +29,7 @@ mod shelf;
 mod spares;
 mod stake;
 mod standby;
+mod summing;
 mod task;
 mod threads;
 mod troupe;

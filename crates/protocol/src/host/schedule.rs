@@ -112,6 +112,7 @@ impl Host {
         let (troupe, mailbox) = (self.troupes.get_mut(&track)?, mailboxes.of(track));
         let snapshot =
             troupe.pass_accord_on(now, mailbox).or_else(|| troupe.snapshot(now, mailbox, &mut self.shelf, out));
+        let snapshot = snapshot.or_else(|| troupe.addition(&mut self.shelf, out));
         let snapshot = snapshot.or_else(|| troupe.tally(now, mailbox)).or_else(|| troupe.take_a_base());
         snapshot.or_else(|| self.begin(track, library, out)).map(|(unit, work)| (Some((track, unit)), work))
     }

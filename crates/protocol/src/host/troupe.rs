@@ -81,7 +81,7 @@ impl Troupe {
         mailbox.advance_to(run.setup);
         for (&id, &duty) in duties {
             // The vectors of these duties are not a later step's. A block that comes now has none, and waits for its orders.
-            let unready = Duty { rhs: None, past: None, guess: None, ..duty };
+            let unready = Duty { rhs: None, past: None, sums_before: None, guess: None, ..duty };
             let resident = self.residents.entry(id).or_insert_with(|| Resident::new(id, unready, run));
             let (tenure, mirror) = (duty.tenure, duty.mirror);
             resident
@@ -134,8 +134,9 @@ impl Troupe {
         let wanted_guess = is_a_guess && (is_measured || !resident.has_begun(run.run));
         let frozen = resident.cut.as_ref().map(|cut| cut.snapshot).or(snapshot.map(|it| it.number)).map(Into::into);
         let next_rhs = self.next_forcing(name.block).map(|name| name.dataset);
-        [Some(run.rows), Some(run.rhs), run.past.or(run.sent_past), run.centre(), frozen, next_rhs]
+        [Some(run.rows), Some(run.rhs), run.past.or(run.sent_past), run.centre(), frozen, next_rhs, run.sums_before()]
             .contains(&Some(name.dataset))
+            || resident.cut.iter().flat_map(|cut| &cut.sums).any(|sums| sums.name == *name)
             || wanted_guess
             // The next job is likely to start from it, and would wait while its disk read every block's.
             || resident.last_frozen == Some(*name)

@@ -166,12 +166,13 @@ impl Lead {
         let (is_rhs_pinned, rhs) = (blob(run.rhs).is_some(), blob(run.rhs).or_else(|| made(unit.block()?)));
         let levels = run.guess.and_then(blob).filter(|&name| late && Some(name) != guess).filter(is_held);
         let (centre, past) = (run.centre().map_or(levels, blob), run.past.or(run.sent_past).and_then(blob));
-        let vectors = [past, guess, centre].into_iter().flatten().filter(|_| running);
+        let sums_before = run.sums_before().and_then(blob);
+        let vectors = [past, guess, centre, sums_before].into_iter().flatten().filter(|_| running);
         for name in rhs.into_iter().chain(vectors).filter(|&name| !self.has(worker, name)) {
             self.provide(worker, name, false, plan);
         }
         let [rows, rhs] = [blob(run.rows), rhs].map(|name| name.map(|name| name.hash));
-        Duty { late, rows, rhs, is_rhs_pinned, past, guess, centre, ..Duty::default() }
+        Duty { late, rows, rhs, is_rhs_pinned, past, sums_before, guess, centre, ..Duty::default() }
     }
 }
 

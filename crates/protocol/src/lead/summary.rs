@@ -59,8 +59,11 @@ impl Lead {
 
     /// Which values count as this block's, if the dataset is a snapshot that has been tallied.
     pub(super) fn frozen_hash(&self, dataset: DatasetId, block: BlockId) -> Option<Hash> {
-        let tallied = self.tallies().find(|tallied| DatasetId::from(tallied.snapshot) == dataset)?;
-        tallied.tally.frozen().get(&block).copied()
+        self.tallies().find_map(|tallied| match dataset {
+            _ if dataset == tallied.snapshot.into() => tallied.tally.frozen().get(&block).copied(),
+            _ if dataset == tallied.snapshot.sums() => tallied.sums.get(&block).map(|&(_, hash)| hash),
+            _ => None,
+        })
     }
 
     pub(super) fn report_state(&self, now: Time, coordinator: WorkerId, post: &mut Post) {

@@ -127,8 +127,17 @@ pub(crate) struct RunOrder {
     pub guess: Option<DatasetId>,
     pub aim: Aim,
     pub levelling: Option<Levelling>,
+    pub summing: Option<Summing>,
     /// How long the job had been running when this run began.
     pub began_s: f64,
+}
+
+/// How the blocks are to add whatever they freeze to a simulation's statistics.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Summing {
+    pub duration: f64,
+    /// The sums so far, unless an interval begins with this step.
+    pub before: Option<DatasetId>,
 }
 
 pub(crate) type Aim = freewheel_strategy::Aim<Dataset>;
@@ -138,6 +147,10 @@ impl RunOrder {
     /// The vector that every block must have to begin: its aim's centre, or the heads to be surveyed.
     pub fn centre(&self) -> Option<DatasetId> {
         self.aim.centre().or(self.levelling.map(|it| it.heads)).map(|centre| centre.id)
+    }
+
+    pub fn sums_before(&self) -> Option<DatasetId> {
+        self.summing?.before
     }
 
     /// What a panic is held against, and what a death is.
@@ -361,6 +374,7 @@ pub(crate) struct Duty {
     /// Whether its job has been submitted with that hash.
     pub is_rhs_pinned: bool,
     pub past: Option<BlobName>,
+    pub sums_before: Option<BlobName>,
     pub guess: Option<BlobName>,
     /// Of [the run](RunOrder::centre), if that has one. Otherwise the run's own guess, for a successor that starts from a checkpoint: it must pin
     /// closed parts at the levels that its neighbours have heard of.

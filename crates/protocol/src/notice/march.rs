@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use super::{RunOrder, SnapshotOrder, Subject};
+use super::{RunOrder, SnapshotOrder, Subject, Summing};
 use crate::{DatasetId, JobId, RunId, SnapshotNumber, TrackId};
 
 /// The time steps that a track's workers may take without further orders, and those whose values they must still hold.
@@ -26,6 +26,9 @@ pub(crate) struct MarchStep {
     pub snapshot: SnapshotNumber,
     /// Store the frozen values. May be turned on for as long as the step is listed.
     pub keep: bool,
+    /// It is to be committed, so any sums are stored too.
+    pub ends_a_group: bool,
+    pub summing: Option<Summing>,
 }
 
 /// For each track, the run that it is said of.
@@ -46,9 +49,9 @@ impl MarchOrder {
 
 impl RunOrder {
     /// The order for the step that goes on from this snapshot.
-    pub fn followed_by(self, MarchStep { job, run, rhs, .. }: MarchStep, snapshot: SnapshotNumber) -> Self {
+    pub fn followed_by(self, MarchStep { job, run, rhs, summing, .. }: MarchStep, snapshot: SnapshotNumber) -> Self {
         let heads = Some(snapshot.into());
-        Self { job, submission: None, run, rhs, past: heads, guess: heads, began_s: 0.0, ..self }
+        Self { job, submission: None, run, rhs, past: heads, guess: heads, summing, began_s: 0.0, ..self }
     }
 
     pub fn is_of_a_time_step(&self) -> bool {

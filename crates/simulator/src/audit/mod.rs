@@ -238,6 +238,7 @@ impl Auditor {
             self.judge_steps_before(&job)?;
             self.judge_member(&job)?;
             self.judge_job(&job, world)?;
+            self.judge_statistics(&job, world)?;
             self.history.entry(id).or_default().push((world.now, JobRecord::clone(&job)));
             self.catalog.jobs.insert(id, job);
         }
@@ -279,6 +280,7 @@ impl Auditor {
             needed.extend([job.rhs].iter().chain(&job.result).chain(&job.witness).chain(&job.audited));
             // The vectors that it audited before it moved are checked against these.
             needed.extend(job.former_models.iter().map(|former| former.rhs));
+            needed.extend(job.statistics.iter().flat_map(|it| it.before.or(it.sums)));
             needed.extend(job.checkpoint.map(|checkpoint| checkpoint.vector));
             needed.extend(job.enclosing.and_then(|enclosing| enclosing.origin).map(|origin| origin.vector));
             needed.extend(job.enclosing.into_iter().flat_map(|enclosing| enclosing.fences()));

@@ -40,6 +40,7 @@ pub struct Order {
     pub guess: Source,
     pub options: JobOptions,
     pub member: Option<Membership>,
+    pub weight: Option<freewheel_protocol::Weight>,
 }
 
 #[derive(Clone)]
@@ -72,7 +73,10 @@ impl Order {
             is_by_name: false,
             kind: Default::default(),
             inactive_wells: None,
-            departure: None,
+            departure: self.weight.map(|weight| {
+                let (matrix, varied_blocks, changes, timetable) = Default::default();
+                freewheel_protocol::Departure { matrix, varied_blocks, changes, timetable, weight: Some(weight) }.into()
+            }),
             problem: None,
         }
     }

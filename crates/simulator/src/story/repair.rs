@@ -91,7 +91,15 @@ async fn fill_the_archive(
             priority: Default::default(),
             keep_last: None,
         };
-        Order { key, problem: problem.into(), rhs: Source::Default, guess: Source::Default, options, member: None }
+        Order {
+            key,
+            problem: problem.into(),
+            rhs: Source::Default,
+            guess: Source::Default,
+            options,
+            member: None,
+            weight: None,
+        }
     };
     let quick = order(String::new(), "cube:side=4,seed=1", sites.len() + dice.count(0..=3), None, 1e-4);
     let model = client.load(&quick.problem).await?;

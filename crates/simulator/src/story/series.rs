@@ -38,7 +38,8 @@ pub(super) async fn step_through(simulation: &Simulation, until: Duration, mut d
             priority: Default::default(),
             keep_last: None,
         };
-        let order = Rc::new(Order { key: format!("step-{step}"), problem, rhs, guess, options, member: None });
+        let order =
+            Rc::new(Order { key: format!("step-{step}"), problem, rhs, guess, options, member: None, weight: None });
 
         let job = client.submit(client.load(&order.problem).await?, &order).await?;
         let former = last.take().map(|(job, _)| job);

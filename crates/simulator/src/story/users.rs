@@ -109,7 +109,7 @@ pub(super) fn draw_order(
     let Layout { unknowns, symmetric, overlap, blocks, .. } = &*problem.layout;
     let is_guessed = !matches!(guess, Source::Default);
     tracing::info!(is_guessed, unknowns, symmetric, overlap, blocks = blocks.len(), ?problem.gallery, "order {key}: {options:?}");
-    Order { key, problem: problem.clone(), rhs, guess, options, member: None }
+    Order { key, problem: problem.clone(), rhs, guess, options, member: None, weight: None }
 }
 
 fn draw_tolerance(factor: f64, problem: &Problem, guess: &Source, dice: &mut Dice) -> Tolerance {

@@ -144,6 +144,7 @@ impl Examiner {
                 guess,
                 options,
                 member: None,
+                weight: None,
             };
 
             let job = self.follow(client.submit(model, &Rc::new(order)).await?).await?;

@@ -101,6 +101,7 @@ pub struct BlockBudget {
     pub rhs: BlobName,
     pub heads: BlobName,
     pub past: Option<BlobName>,
+    pub sums: Option<BlobName>,
     pub face_rule: FaceRule,
 }
 

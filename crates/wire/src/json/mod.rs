@@ -58,7 +58,7 @@ pub use series::{Collected, Collecting, Discard, Members};
 pub use series::{MembersWanted, SeriesPlan};
 pub use shortfall::BlockShortfall;
 pub use shortfall::{ShortWell, Shortfall};
-pub use simulation::{Past, Plan, Sent, Simulation, SimulationState};
+pub use simulation::{Interval, Past, Plan, Sent, Simulation, SimulationState};
 pub use survival::OfJob;
 pub use survival::{KeptResult, Survival};
 pub use token::{NamedToken, NewToken};

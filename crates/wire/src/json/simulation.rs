@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+pub use freewheel_layered::results::Interval;
 use freewheel_model::Hash;
 use freewheel_protocol::{self as protocol, ModelRecord, SeriesRecord, SeriesSpec};
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,12 @@ pub struct Plan {
     // It is off by default because it deletes results. Turn it on for a long run of which only some times are wanted.
     // Its gain was not measured.
     pub keep: Option<Vec<u32>>,
+    /// `month`, `year` or `all`. Each step that is kept then has the statistics of its interval, up to its own end.
+    // They spare storing every step. They are off by default because they take about 50 bytes a cell in each kept step, and
+    // three times that in memory (journal/marching.md).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub statistics: Option<Interval>,
     /// Present if the caller submits each step, since the workers cannot read the store. Such a simulation is not listed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sent: Option<Sent>,
@@ -120,6 +127,8 @@ impl Plan {
             ))
         } else if self.from_heads.is_some() && self.each.from_job.is_some() {
             Err(Error::invalid("a simulation starts from a job or from stored heads, and not from both"))
+        } else if self.statistics.is_some() && self.sent.is_some() {
+            Err(Error::invalid("statistics need a store that the workers can read, and not steps that are sent"))
         } else if steps > Self::MOST_STEPS {
             Err(Error::invalid(format!(
                 "a simulation may have {} steps at most; divide the model's times",

@@ -78,6 +78,9 @@ pub struct StoredVector {
     pub rhs: Pinned,
     /// In a time step: the heads before it. `rhs` then lacks the water that was in storage.
     pub past: Option<Pinned>,
+    /// In the result of a step that has statistics: what those are made from.
+    #[serde(default)]
+    pub sums: Option<Pinned>,
     /// The wells that the job's edits put in inactive cells, of which no block knows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]

@@ -11,9 +11,9 @@ use freewheel_protocol::{
 use super::Intake;
 use crate::{
     Error, Result,
-    client::MadeRhs,
+    client::{MadeRhs, loaded_times},
     json::{Changed, Job, JobRequest, Model},
-    server::gateway::ask,
+    server::{gateway::ask, simulations::weight_of},
 };
 
 /// What the cluster has found out about a job while it prepared it. The job's record vouches for these.
@@ -100,7 +100,14 @@ impl Intake {
         };
         let (matrix, changes) = (made.and_then(|it| it.matrix), notes.changed.as_ref().map(|it| it.recorded().into()));
         let timetable = made.and_then(|it| it.timetable.as_ref()).map(|it| serde_json::json!(it).to_string().into());
-        let departs = matrix.is_some() || changes.is_some() || timetable.is_some();
+        let weight = match submission.statistics.zip(request.time_step) {
+            Some((by, step)) => Some(match made.and_then(|it| it.timetable.as_ref()) {
+                Some(times) => weight_of(times, step, by)?,
+                None => weight_of(&loaded_times(&layout).await?, step, by)?,
+            }),
+            None => None,
+        };
+        let departs = weight.is_some() || matrix.is_some() || changes.is_some() || timetable.is_some();
         let varied_blocks = made.map_or(0, |made| made.varied_blocks);
         let priority = request.priority.unwrap_or_default();
         Ok(JobSpec {
@@ -115,7 +122,7 @@ impl Intake {
             replaces: request.replaces.map(JobId),
             follows,
             inactive_wells: notes.inactive_wells.clone(),
-            departure: departs.then(|| Departure { matrix, varied_blocks, changes, timetable }.into()),
+            departure: departs.then(|| Departure { matrix, varied_blocks, changes, timetable, weight }.into()),
             original: self.original.clone(),
             is_by_name: false,
         })

@@ -63,6 +63,24 @@ pub fn ends(text: &str) -> std::result::Result<[f64; 2], &'static str> {
 }
 
 impl Outputs {
+    /// Has the statistics written beside the heads, unless the variables were chosen.
+    pub fn default_to_statistics(&mut self, out: Option<&Path>) {
+        let takes_them = |path: &Path| {
+            matches!(Format::of(path), Some(Format::NetCdf | Format::GeoTiff))
+                || path.extension().is_some_and(|it| it == "zarr")
+        };
+        if self.variables.is_empty() && !self.flows && self.also.iter().map(PathBuf::as_path).chain(out).any(takes_them)
+        {
+            self.variables = [Variable::Head].into_iter().chain(Variable::STATISTICS).collect();
+        }
+    }
+
+    /// Whether any statistic is among the variables, and whether one is so by name.
+    pub fn have_statistics(&self) -> (bool, bool) {
+        let are_named = Content::Only(self.variables.clone()).needs_statistics();
+        (are_named || self.flows, are_named)
+    }
+
     pub fn writing(&self, out: Option<PathBuf>) -> Result<Writing> {
         let chosen = match &self.variables[..] {
             [] => self.flows.then_some(Content::Flows),

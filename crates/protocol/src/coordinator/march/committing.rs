@@ -11,13 +11,14 @@ impl Coordinator {
     pub(super) fn commit_group(&mut self, now: Time, id: JobId, sites: &Sites) -> Option<JobId> {
         let run = self.runs.get(&id).filter(|_| self.ledger.has_room_for_manifests())?;
         let steps = &run.march.as_ref()?.steps;
-        let at = steps.iter().position(|step| step.ends_a_group)?;
+        let at = steps.iter().position(|step| step.order.ends_a_group)?;
         let receipts = |Step { order, passed, .. }: &Step| {
-            let (number, frozen) = (order.snapshot, &passed.as_ref()?.frozen);
-            sites.stored(&run.layout, number.into(), number.0).filter(|receipts| receipts == frozen)
+            Some(passed.as_ref()?.frozen.clone()).filter(|it| sites.have_stored(&run.layout, order.snapshot.into(), it))
         };
         let result = receipts(&steps[at])?;
         let past = if at > 0 { Some(receipts(&steps[at - 1])?) } else { None };
+        let (of_sums, sums) = (steps[at].order.snapshot.sums(), steps[at].passed.as_ref()?.sums.clone());
+        sums.iter().all(|sums| sites.have_stored(&run.layout, of_sums, sums)).then_some(())?;
 
         // Any events belong to the first step.
         self.edit_running_job(now, id);
@@ -46,15 +47,15 @@ impl Coordinator {
             None,
         );
         job.elapsed_s = took_s;
-        self.record_certificate(ended, certificate, result);
+        let sums = sums.map(|sums| self.ledger.pin(of_sums, sums));
+        self.record_certificate(ended, certificate, result, sums);
         self.note_outcome(ended);
 
         let next = march.steps.front_mut()?;
         self.record_step(next);
         next.is_recorded = true;
         let (id, order) = (next.record.id, run.order.followed_by(next.order, snapshot));
-        let job = self.ledger.edit_job(id)?;
-        (job.from_job, job.guess) = (Some(ended), Some(result));
+        self.link(id)?;
         self.tracks.order(now, order);
         self.start(now, id, order.track, sites);
         self.ledger.edit_job(id)?.state = JobState::Running;

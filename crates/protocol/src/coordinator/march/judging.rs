@@ -22,14 +22,14 @@ impl Coordinator {
         let tallied = sites.tally(&run.layout, step.order.snapshot)?;
 
         let (job, manifests) = (&step.record, &catalog.manifests);
-        let past = match at.checked_sub(1) {
-            Some(before) => &march.steps[before].passed.as_ref()?.frozen,
-            None => &manifests[&catalog.jobs[&id].past()?.id],
+        let (past, sums_before) = match at.checked_sub(1) {
+            Some(before) => march.steps[before].passed.as_ref().map(|it| (&it.frozen, it.sums.as_ref()))?,
+            None => (&manifests[&catalog.jobs[&id].past()?.id], run.order.sums_before().map(|it| &manifests[&it])),
         };
         let rhs = Equations::rhs_hashes(&manifests[&job.rhs.id], Some(past));
-        let Ok(residual) = tallied.tally.residual(&run.layout, &manifests[&run.order.rows], &rhs) else {
-            return self.stop_march(now, id, None).and(None);
-        };
+        let residual = tallied.tally.residual(&run.layout, &manifests[&run.order.rows], &rhs);
+        let sums = step.order.summing.map(|it| tallied.sums_after(it.before.and(sums_before)).ok_or(())).transpose();
+        let (Ok(residual), Ok(sums)) = (residual, sums) else { return self.stop_march(now, id, None).and(None) };
         tracing::debug!(target: "timeline", "summed {} to {:.1e}", step.order.snapshot, residual.relative());
         let criterion = job.findings(&catalog.models[&job.model]).criterion(job.options.tolerance);
         let may_be_answer = !run.job.strategy.is_unlevelled(&residual)
@@ -49,7 +49,7 @@ impl Coordinator {
         run.restart_clock(now);
         let march = run.march.as_mut()?;
         let took = now - std::mem::replace(&mut march.judged_at, now);
-        march.steps[at].passed = Some(Passed { certificate, frozen, took, sweeps });
+        march.steps[at].passed = Some(Passed { certificate, frozen, sums, took, sweeps });
         (march.limit, march.usual) = (limit, took.max(march.usual * 7 / 8));
         march.close_group_if_full(now, at);
         tracing::debug!(target: "timeline", "ended");
@@ -60,11 +60,11 @@ impl Coordinator {
 impl March {
     fn close_group_if_full(&mut self, now: Time, last: usize) {
         let (most, began) = self.group;
-        let earlier = self.steps.range(..last).rev().take_while(|step| !step.ends_a_group);
+        let earlier = self.steps.range(..last).rev().take_while(|step| !step.order.ends_a_group);
         let is_full = earlier.clone().count() + 1 >= most
             || earlier.filter(|step| step.is_recorded).count() + 1 >= MOST_FORCINGS_IN_A_GROUP
             || now >= began + LONGEST_GROUP;
-        if is_full || self.steps[last].ends_a_group {
+        if is_full || self.steps[last].order.ends_a_group {
             self.end_group_at(last);
             self.group = (if is_full { MOST_IN_A_GROUP.min(2 * most) } else { most }, now);
         }

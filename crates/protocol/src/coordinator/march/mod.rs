@@ -17,8 +17,8 @@ use freewheel_certificate::{Certificate, Norm};
 
 use super::{Coordinator, run::Run, sites::Sites};
 use crate::{
-    JobId, JobOptions, JobRecord, JobState, Manifest, Membership, RunId, SnapshotNumber, Time,
-    notice::{MarchOrder, MarchStep},
+    JobId, JobOptions, JobRecord, JobState, Manifest, Membership, RunId, Time,
+    notice::{MarchOrder, MarchStep, RunOrder, Summing},
 };
 
 /// A longer step has time for reports and checkpoints, and the protocol costs it next to nothing.
@@ -61,13 +61,13 @@ struct Step {
     record: JobRecord,
     is_recorded: bool,
     order: MarchStep,
-    ends_a_group: bool,
     passed: Option<Passed>,
 }
 
 struct Passed {
     certificate: Certificate,
     frozen: Manifest,
+    sums: Option<Manifest>,
     took: Duration,
     sweeps: f64,
 }
@@ -91,7 +91,7 @@ impl March {
 
     /// A stored step is verified against the heads before it, so those are stored too.
     fn end_group_at(&mut self, last: usize) {
-        self.steps[last].ends_a_group = true;
+        self.steps[last].order.ends_a_group = true;
         self.steps.range_mut(last.saturating_sub(1)..=last).for_each(|step| step.order.keep = true);
     }
 
@@ -145,9 +145,10 @@ impl Coordinator {
         if run.order.method.lets_blocks_rest() {
             run.timing.aim_at(limit, run.layout.active());
         }
-        let (attempt, snapshot) = (attempt?, SnapshotNumber(self.ledger.take_number()));
-        let order = MarchStep { job: id, run: run.order.run, rhs: run.order.rhs, snapshot, keep: true };
-        let first = Step { record: JobRecord::clone(&job), is_recorded: true, order, ends_a_group: true, passed: None };
+        let (attempt, snapshot) = (attempt?, self.ledger.take_snapshot_number(job.statistics.is_some()));
+        let RunOrder { rhs, summing, .. } = run.order;
+        let order = MarchStep { job: id, run: run.order.run, rhs, snapshot, keep: true, ends_a_group: true, summing };
+        let first = Step { record: JobRecord::clone(&job), is_recorded: true, order, passed: None };
         let (steps, order, group) = ([first].into(), Arc::default(), (2, now));
         let (is_stopping, is_upset) = (false, false);
         run.march = Some(March { steps, order, attempt, is_stopping, is_upset, judged_at: now, usual, group, limit });
@@ -251,19 +252,21 @@ impl Coordinator {
         let spec = &self.series(place.series).ok()?.spec;
         let (is_kept, kept) =
             (spec.keeps(place.index), march.steps.iter().filter(|it| spec.keeps(it.place().index)).count());
+        self.has_room_for_results(place.series, kept as u32 + u32::from(is_kept)).then_some(())?;
+        let last = self.runs.get(&id)?.march.as_ref()?.steps.back()?;
         let (mut record, is_recorded) = match self.member_job(place) {
             Some(job) => (Some(job).filter(|it| it.awaits_predecessor() && are_alike(&last.record, it))?.clone(), true),
             None => (self.repeat_of(&last.record)?, false),
         };
-        if !self.has_room_for_results(place.series, kept as u32 + u32::from(is_kept)) {
-            return None;
-        }
-        let number = self.ledger.take_number();
-        record.id = if is_recorded { record.id } else { JobId(number) };
-        let (run, snapshot) = (RunId(number), SnapshotNumber(number));
-        let order = MarchStep { job: record.id, run, rhs: record.rhs.id, snapshot, keep: false };
+        let before = record.adds_to(&last.record).then(|| last.order.snapshot.sums());
+        let summing = record.statistics.as_ref().map(|it| Summing { duration: it.weight.duration, before });
+        let snapshot = self.ledger.take_snapshot_number(summing.is_some());
+        record.id = if is_recorded { record.id } else { JobId(snapshot.0) };
+        let run = RunId(snapshot.0);
+        let order =
+            MarchStep { job: record.id, run, rhs: record.rhs.id, snapshot, keep: false, ends_a_group: false, summing };
         let march = self.runs.get_mut(&id)?.march.as_mut()?;
-        march.steps.push_back(Step { record, is_recorded, order, ends_a_group: false, passed: None });
+        march.steps.push_back(Step { record, is_recorded, order, passed: None });
         is_kept.then(|| march.end_group_at(march.steps.len() - 1));
         Some(())
     }

@@ -217,7 +217,11 @@ impl Coordinator {
         let mut missing = sites.missing(
             &run.layout,
             &Vec::from_iter(
-                [run.order.rows, run.order.rhs].into_iter().chain(guess).chain(run.order.past.or(sent_past)),
+                [run.order.rows, run.order.rhs]
+                    .into_iter()
+                    .chain(guess)
+                    .chain(run.order.past.or(sent_past))
+                    .chain(run.order.sums_before()),
             ),
         );
         // A new coordinator has yet to find a site absent, but a job that was paused for it must not seem to resume.

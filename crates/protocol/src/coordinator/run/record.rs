@@ -24,7 +24,10 @@ impl Coordinator {
             self.tracks.spoil(&run.order);
             return self.end(now, id, JobState::NotCertified, Some(why));
         }
-        let may_move = self.job(id).is_some_and(|job| self.may_move(job));
+        let is_cut_off = self.runs.get(&id).is_some_and(|run| sites.unreachable(&run.layout).is_some());
+        let leaves_with_its_series =
+            |job| is_cut_off && self.place_of(job).is_some_and(|it| self.can_leave(it.0, sites));
+        let may_move = self.job(id).is_some_and(|job| self.may_move(job) || leaves_with_its_series(job));
         let lacks_room = may_move && self.job(id).is_some_and(|job| self.lacks_room_to_move(job, sites));
         let stranded = self.runs.get(&id).filter(|run| may_move && sites.away(&run.layout).is_some());
         let outlook = stranded.map(|run| self.outlook(run.order.model, sites)).unwrap_or_default();

@@ -14,7 +14,7 @@ use crate::{
         timing::Timing,
         vigil::{STUCK, Vigil},
     },
-    notice::{Aim, Progress, RunOrder},
+    notice::{Aim, Progress, RunOrder, Summing},
 };
 
 impl Coordinator {
@@ -91,6 +91,10 @@ impl Coordinator {
         let job = self.job(id).expect("only a known job runs");
         let (model, rows, rhs) = (job.model, self.ledger.wanted.models[&job.model].rows.id, job.rhs.id);
         let (past, submission, matrix) = (job.past().map(|past| past.id), job.submission, job.matrix());
+        let summing = job
+            .statistics
+            .as_ref()
+            .map(|it| Summing { duration: it.weight.duration, before: it.before.map(|it| it.id) });
         let is_sent_step = past.is_none()
             && self.ledger.wanted.is_step_from_its_guess(job)
             && self.ledger.wanted.layouts[&model].is_water_balance();
@@ -123,6 +127,7 @@ impl Coordinator {
             guess,
             aim,
             levelling,
+            summing,
             began_s,
         }
     }

@@ -4,13 +4,13 @@
 //! the one before. All of that goes into the same write as the change to the job that called for it.
 
 use crate::{
-    Guess, JobId, JobRecord, JobSpec, JobState, Member, MemberInput, Membership, Refusal, SeriesRecord, SeriesSpec,
-    SeriesState,
+    Guess, JobId, JobRecord, JobSpec, JobState, Member, MemberInput, Membership, ModelId, Refusal, SeriesRecord,
+    SeriesSpec, SeriesState,
     coordinator::{Coordinator, sites::Sites, survival::Reckoning},
 };
 
 impl Coordinator {
-    /// Moves each batch whose model has a twin in reach, and notes what every other series at an absent site waits for.
+    /// Moves each series whose model has a twin in reach, and notes what every other series at an absent site waits for.
     pub(in crate::coordinator) fn relocate_series(&mut self, sites: &Sites) {
         self.conductor.stranded.clear();
         let running = self.ledger.wanted.series.values().filter(|series| series.state == SeriesState::Running);
@@ -24,14 +24,19 @@ impl Coordinator {
         let absent = |series: &SeriesRecord| sites.away(self.ledger.wanted.layouts.get(&series.model())?);
         for (series, site) in Vec::from_iter(running.filter_map(|it| Some((it.clone(), absent(it)?.to_owned())))) {
             let SeriesRecord { id, spec, .. } = &*series;
-            if let Some(twin) = self.refuge(series.model(), sites).filter(|_| self.is_between_steps(&series, sites)) {
+            let can_leave = self.can_leave(&series, sites);
+            if let Some(twin) = self.refuge(series.model(), sites).filter(|_| can_leave) {
                 if self.ledger.has_room() {
-                    self.drafts.give_up(|draft| draft.record.member.is_some_and(|member| member.series == *id));
-                    self.edit_series(*id).moved_to = Some(twin);
+                    self.move_simulation(&series, twin);
                 }
                 continue;
             }
-            let remedy = if (spec.is_chain || spec.steps() > 1) && spec.is_batch() {
+            let remedy = if can_leave {
+                format!(
+                    "run `freewheel rebalance` on it, and the simulation goes on at the other sites{}",
+                    self.outlook(series.model(), sites)
+                )
+            } else if (spec.is_chain || spec.steps() > 1) && spec.is_batch() {
                 "cancel this batch, load the model again under the same name, and run the steps on that from a new start".into()
             } else if spec.is_chain {
                 format!(
@@ -64,20 +69,30 @@ impl Coordinator {
         }
     }
 
-    /// Whether it is a simulation with no step under way, whose last heads are all in reach. The next step copies them.
-    fn is_between_steps(&self, series: &SeriesRecord, sites: &Sites) -> bool {
-        let is_whole = |step: Member| {
-            let archived = || self.ledger.wanted.archive.get(step.job).map(|job| (job.model, job.result));
-            let (model, result) =
-                self.job(step.job).map(|job| (job.model, job.result.map(|it| it.id))).or_else(archived)?;
+    /// Whether it is a simulation whose last heads are all in reach. No step that has been reported is ever taken back.
+    pub(in crate::coordinator) fn can_leave(&self, series: &SeriesRecord, sites: &Sites) -> bool {
+        let is_whole = |id: JobId| {
+            let archived = || self.ledger.wanted.archive.get(id).map(|job| (job.model, job.result));
+            let (model, result) = self.job(id).map(|job| (job.model, job.result.map(|it| it.id))).or_else(archived)?;
             Reckoning::new(self, sites).are_whole(model, &[result?])
         };
-        let mut steps = series.members.iter().flatten().copied();
+        let last = || series.certified().last().map(|step| step.job);
+        let has_sums = |id: JobId| self.job(id).is_some_and(|job| job.statistics.is_some());
         series.spec.is_chain
             && !series.spec.is_batch()
             && !series.spec.needs_its_client()
-            && steps.clone().all(|step| step.is_certified())
-            && steps.next_back().is_none_or(|last| is_whole(last) == Some(true))
+            && series.members.iter().flatten().all(|step| step.is_certified() || step.outcome.is_none())
+            && !last().is_some_and(has_sums)
+            && last().or(series.spec.start.map(|it| it.job)).is_none_or(|job| is_whole(job) == Some(true))
+    }
+
+    /// Its unfinished steps are made again on the twin, and the first of them copies the last heads.
+    fn move_simulation(&mut self, series: &SeriesRecord, twin: ModelId) {
+        self.drafts.give_up(|draft| draft.record.member.is_some_and(|member| member.series == series.id));
+        let record = self.edit_series(series.id);
+        record.moved_to = Some(twin);
+        let unfinished = record.members.iter_mut().filter_map(|place| place.take_if(|step| step.outcome.is_none()));
+        Vec::from_iter(unfinished).into_iter().for_each(|step| self.ledger.delete_job(step.job));
     }
 
     /// Refuses a job that does not fit the place that it asks for.
@@ -93,6 +108,7 @@ impl Coordinator {
         let (record, layouts) = (self.series(member.series)?, &self.ledger.wanted.layouts);
         let series = &record.spec;
         let from_job = spec.guess.job();
+        let interval = spec.departure.as_ref().and_then(|it| it.weight).map(|weight| weight.interval);
         let has_its_input = match record.input_of(member.index) {
             MemberInput::Origin(origin) => !follows && (from_job == origin || !series.is_chain),
             MemberInput::Member(_) if follows => spec.rhs.is_of_a_time_step(),
@@ -100,6 +116,14 @@ impl Coordinator {
         };
         if !self.is_vacant(member) || spec.key != record.key_of(member.index) {
             Err(Refusal::Conflict(format!("{} has no place for a member {}", record.title(), member.index)))
+        } else if from_job
+            .filter(|_| member.index > 0)
+            .and_then(|it| self.job(it)?.statistics.as_ref())
+            .is_some_and(|it| Some(it.weight.interval) == interval)
+        {
+            Err(Refusal::Invalid(
+                "statistics cannot move to other sites within an interval; begin the simulation anew".into(),
+            ))
         } else if !has_its_input {
             Err(Refusal::Invalid("each step of a chain, and no other member, starts from the result before it".into()))
         } else if self.model(spec.model)?.source() != self.model(record.model())?.source() {
@@ -136,8 +160,9 @@ impl Coordinator {
     /// The chain that has yet to go on from this job's result or to finish with it, if any. Such a job stays out of the archive.
     pub(in crate::coordinator) fn chain_that_needs(&self, job: &JobRecord) -> Option<&SeriesRecord> {
         let (series, next) = (self.place_of(job)?.0, job.member?.index + 1);
-        let has_gone_on =
-            series.state == SeriesState::Finished || series.member(next).is_some_and(|next| next.is_certified());
+        // A simulation may grow, and only a job outside the archive can hand its sums on.
+        let has_gone_on = series.state == SeriesState::Finished && job.statistics.is_none()
+            || series.member(next).is_some_and(|next| next.is_certified());
         let has_a_next = series.spec.is_chain || series.awaits_step_after(next - 1);
         (has_a_next && job.result.is_some() && !has_gone_on).then_some(series)
     }
@@ -185,13 +210,12 @@ impl Coordinator {
     }
 
     /// Gives a time step its past, if that has just been certified.
-    fn link(&mut self, id: JobId) -> Option<()> {
+    pub(in crate::coordinator) fn link(&mut self, id: JobId) -> Option<()> {
         let job = &self.ledger.wanted.jobs[&id];
         let member = job.member.filter(|_| job.awaits_predecessor() && !job.state.has_ended())?;
         let before = self.member_job(Membership { index: member.index - 1, ..member })?;
-        let (from_job, past) = (before.id, before.result?);
-        let job = self.ledger.edit_job(id)?;
-        (job.from_job, job.guess) = (Some(from_job), Some(past));
+        let before = self.ledger.wanted.jobs.get(&before.id).filter(|before| before.result.is_some())?.clone();
+        self.ledger.edit_job(id)?.go_on_from(&before);
         Some(())
     }
 }

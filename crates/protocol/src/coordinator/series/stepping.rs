@@ -6,7 +6,9 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use freewheel_model::Forcing;
 
-use crate::{JobId, JobRecord, Making, Member, Membership, Repeat, SeriesId, SeriesRecord, coordinator::Coordinator};
+use crate::{
+    JobId, JobRecord, Making, Member, Membership, Repeat, SeriesId, SeriesRecord, Statistics, coordinator::Coordinator,
+};
 
 /// The driver is asked about so many steps at a time, once half as many are left.
 const FORESIGHT: u32 = 512;
@@ -118,7 +120,7 @@ impl Coordinator {
         let before = job.member.filter(|_| job.is_time_step())?;
         let place = Membership { index: before.index + 1, ..before };
         let (series, attempt) = (self.series(place.series).ok()?, self.conductor.attempts.get(&place.series)?);
-        let Repeat { timetable } = attempt.foresight.repeats.get(&place.index)?.clone();
+        let Repeat { timetable, weight } = attempt.foresight.repeats.get(&place.index)?.clone();
         // A new attempt makes its first forcing anew, in case the last has been lost.
         let is_of_use = (attempt.number, job.model) == (series.spec.attempt, series.model())
             && job.key == series.key_of(before.index);
@@ -127,6 +129,7 @@ impl Coordinator {
             member: Some(place),
             forcing: Some(Forcing::TimeStep(place.index)),
             timetable,
+            statistics: weight.map(Statistics::of),
             ..job.queued_again(&self.ledger.wanted.layouts[&job.model])
         })
     }

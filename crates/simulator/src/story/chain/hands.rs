@@ -59,7 +59,7 @@ impl Plot {
                     let order =
                         self.repeats.contains(&index).then(|| self.order(place, &place.key(chore.attempt), None))?;
                     self.simulation.auditor().expect_job(&order, self.simulation.now());
-                    Some(Repeat { timetable: None })
+                    Some(Repeat { timetable: None, weight: order.weight })
                 };
                 ChoreOutcome::Foreseen(steps.clone().map(foresee).collect())
             }

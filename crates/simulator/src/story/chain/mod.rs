@@ -14,7 +14,7 @@ use std::{
 };
 
 use freewheel_certificate::Tolerance;
-use freewheel_protocol::{Conduct, JobId, JobOptions, JobState, Keep, Making, ModelId};
+use freewheel_protocol::{Conduct, JobId, JobOptions, JobState, Keep, Making, ModelId, Weight};
 use futures::future::{select, try_join, try_join_all};
 
 use super::switches::wetland;
@@ -109,6 +109,11 @@ impl Plot {
             let order = if repeats.contains(&index) { orders[index as usize - 1].clone() } else { dice.pick(&choices) };
             orders.push(Order { options, ..order });
         }
+        let interval = dice.pick(&[None, Some(7), Some(100)]);
+        for (index, order) in (0..).zip(&mut orders) {
+            order.weight =
+                interval.map(|steps| Weight { duration: 1.0 / order.problem.capacity, interval: index / steps });
+        }
         let (kept, discards) = (dice.pick(&[0.0, 0.0, 0.1, 0.5, 1.0]), dice.chance(0.5));
         let keep = Keep::Steps((0..STEPS_OF_A_MARCH).filter(|_| dice.chance(kept)).collect());
         let is_paced = discards && dice.chance(0.3);
@@ -170,7 +175,7 @@ fn draw_orders(simulation: &Simulation, may_be_nonlinear: bool, dice: &mut Dice)
             keep_last: None,
         };
         let rhs = Source::File(problem.rhs.iter().map(|b| b * season).collect());
-        Order { key: String::new(), problem, rhs, guess: Source::Default, options, member: None }
+        Order { key: String::new(), problem, rhs, guess: Source::Default, options, member: None, weight: None }
     };
     (0..MEMBERS).map(order).collect()
 }

@@ -103,6 +103,7 @@ fn order(key: &str, problem: &Rc<Problem>) -> Order {
         guess: Source::Default,
         options,
         member: None,
+        weight: None,
     }
 }
 
