@@ -4,6 +4,7 @@ import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
+import zarr
 
 from freewheel import BadInput, layered, series
 from polder import polder
@@ -187,3 +188,18 @@ def test_a_batch_changes_one_period_or_each_by_a_field(connected, tmp_path):
         assert found.observed.sel(member=name).values.ravel() == pytest.approx(true)
     assert "another coordinate period" in str(found.message.sel(member="other").values)
     assert "is of one period" in str(found.message.sel(member="slice").values)
+
+
+@pytest.mark.parametrize("steps_a_chunk", [1, 3])
+def test_the_same_files_under_another_scale_are_no_growth(steps_a_chunk, connected, tmp_path):
+    """A worker remembers the digests of the files that it has surveyed."""
+    whole, store = copied(seasons()).transpose("time", ...), tmp_path / "days.zarr"
+    chunks = {"recharge": {"chunks": (steps_a_chunk, *whole.recharge.shape[1:])}}
+    layered.save(whole.isel(time=slice(4)), store, encoding=chunks)
+    layered.simulate(store, connected, name=tmp_path.name)
+    layered.save(whole[["recharge"]].isel(time=[4]), store, append_dim="time")
+    assert len(layered.simulate(store, connected, name=tmp_path.name)) == 5
+    zarr.open_array(store / "recharge").attrs["scale_factor"] = 2.0
+    layered.seal(store)
+    with pytest.raises(Exception, match="recharge has changed at step 0"):
+        layered.simulate(store, connected, name=tmp_path.name)

@@ -29,6 +29,8 @@ class Steps:
     """Otherwise each is a calendar month."""
     still: bool = False
     """The stresses stay January's, and have no time."""
+    in_periods: bool = False
+    """The stresses lie along `period`, with one for each month."""
 
     @property
     def days(self) -> Array:
@@ -62,6 +64,8 @@ class Steps:
         )
         if self.still:
             store["well_rate"] = "well", january["well_rate"][rows, columns]
+        if self.in_periods:
+            store = store.assign_coords(period=np.unique(self.months), step_period=("time", self.months))
         if not model.confined:
             store = store.assign(convertible=True, upstream_weighting=True)
         chunks = {name: {"chunks": (*it.shape[:-2], CHUNK, CHUNK)} for name, it in grids.items()}
@@ -69,7 +73,7 @@ class Steps:
 
         for month in () if self.still else np.unique(self.months):
             stresses = january if month == 1 else replace(model, month=int(month)).variables(model.whole)
-            steps = np.flatnonzero(self.months == month)
+            steps = np.array([month - 1]) if self.in_periods else np.flatnonzero(self.months == month)
             self._write_stress(path, "well_rate", stresses["well_rate"][rows, columns], steps)
             for name in varying:
                 self._write_stress(path, name, stresses[name], steps)
@@ -79,11 +83,14 @@ class Steps:
         is_table = values.ndim == 1
         array = zarr.open_group(path).require_array(
             name,
-            shape=(self.count, *values.shape),
+            shape=(int(self.months.max()) if self.in_periods else self.count, *values.shape),
             dtype=values.dtype,
             chunks=(1, *values.shape) if is_table else (1, *values.shape[:-2], CHUNK, CHUNK),
             fill_value=np.nan,
-            dimension_names=("time", *(["well"] if is_table else DIMENSIONS[-values.ndim :])),
+            dimension_names=(
+                "period" if self.in_periods else "time",
+                *(["well"] if is_table else DIMENSIONS[-values.ndim :]),
+            ),
         )
         array[int(steps[0])] = values
         first = path / name / "c" / str(steps[0])

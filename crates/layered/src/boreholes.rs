@@ -1,6 +1,6 @@
 //! Tables of wells and of observations: where each lies, and how a screen is shared among the cells that it is open to.
 
-use std::{collections::BTreeMap, fmt, sync::atomic::Ordering::Relaxed};
+use std::{collections::BTreeMap, fmt, ops::Range, sync::atomic::Ordering::Relaxed};
 
 use freewheel_model::{Error, Layout, Multiplier, Origin, Result, Tile};
 
@@ -165,14 +165,28 @@ impl Aquifer {
     /// The rows of a table, without their names, which only messages and outputs need.
     pub(crate) fn table(&self, kind: &str, step: u32) -> Result<Vec<Borehole>> {
         let count = self.length_of(kind);
-        memory::check_one(format_args!("the list of {kind}s"), count.saturating_mul(BYTES_PER_BOREHOLE))?;
+        self.check_room_for_table(kind)?;
+        self.rows_of_table(kind, 0..count, step)?.collect()
+    }
+
+    pub(crate) fn check_room_for_table(&self, kind: &str) -> Result<()> {
+        memory::check_one(format_args!("the list of {kind}s"), self.length_of(kind).saturating_mul(BYTES_PER_BOREHOLE))
+    }
+
+    pub(crate) fn rows_of_table(
+        &self,
+        kind: &str,
+        rows: Range<u64>,
+        step: u32,
+    ) -> Result<impl Iterator<Item = Result<Borehole>>> {
         let read = |column| match self.store.get(&format!("{kind}_{column}")) {
-            Some(variable) => variable.read([(kind, 0..count), ("time", wide(&(step..step + 1)))]),
+            Some(variable) => variable.read([(kind, rows.clone()), ("time", wide(&(step..step + 1)))]),
             None => Ok(Field::constant(f64::NAN)),
         };
         let columns = [read("y")?, read("x")?, read("layer")?, read("screen_top")?, read("screen_bottom")?];
-        let borehole = |at| {
-            let [y, x, layer, top, bottom] = columns.each_ref().map(|column| column.at([at, 0]));
+        let first = rows.start as usize;
+        let borehole = move |at| {
+            let [y, x, layer, top, bottom] = columns.each_ref().map(|column| column.at([at - first, 0]));
             let opening = if layer.is_nan() { Opening::Screen { top, bottom } } else { Opening::Layer(layer) };
             let borehole = Borehole { name: None, y, x, opening };
             if layer.is_nan() || top.is_nan() && bottom.is_nan() {
@@ -180,7 +194,7 @@ impl Aquifer {
             }
             Err(self.named(kind, at, &borehole).refuse(kind, "has both a layer and a screen; make one of them NaN"))
         };
-        (0..count as usize).map(borehole).collect()
+        Ok((first..rows.end as usize).map(borehole))
     }
 
     /// For a message.

@@ -1,13 +1,16 @@
 //! What a transient store says of each of its steps, as digests of values. Appending times may rewrite chunks and descriptions,
 //! so the hashes of files cannot show that the earlier steps are as they were.
 
+mod remembered;
+
 use std::{collections::BTreeMap, ops::Range};
 
 use freewheel_model::{Error, Hash, Result, Slab, Tile};
+use remembered::Remembered;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Aquifer, Seals, invalid, memory,
+    Aquifer, invalid, memory,
     store::{Variable, wide},
 };
 
@@ -71,19 +74,13 @@ fn digests(variable: &Variable, tile: &Tile, flaw: &mut Option<Error>) -> Result
     let (steps, per_step) =
         (variable.length("time").unwrap_or(0), [n0, n1, n2, n3].into_iter().fold(1, usize::saturating_mul));
     let (mut digests, mut at_once) = (Vec::new(), (VALUES_AT_ONCE / per_step.max(1) as u64).max(1));
-    let (periods, mut last_files) = (variable.order("time"), None);
-    // Steps that share their period or their files are decoded once.
-    let stands_alone = periods.is_other() || variable.chunk_length("time") == 1;
-    let mut of_periods = BTreeMap::new();
-    at_once = if stands_alone { 1 } else { at_once };
+    let (mut known, periods) = (Remembered::of(variable, tile), variable.order("time"));
+    if periods.is_other() || variable.chunk_length("time") == 1 {
+        at_once = 1;
+    }
     while let Some(first) = Some(digests.len() as u64).filter(|&first| first < steps) {
-        if let Some(&digest) = of_periods.get(&periods.place(first)) {
+        if let Some(digest) = known.recall(first) {
             digests.push(digest);
-            continue;
-        }
-        let files = stands_alone.then(|| variable.hash_of_step(tile, first as u32, Seals::Checked).ok()?).flatten();
-        if std::mem::replace(&mut last_files, files) == files && files.is_some() {
-            digests.extend(digests.last().copied());
             continue;
         }
         let ([a, b, c, d], times) = (axes.clone(), first..steps.min(first + at_once));
@@ -108,8 +105,8 @@ fn digests(variable: &Variable, tile: &Tile, flaw: &mut Option<Error>) -> Result
                 values.extend(line.map(|value| if value.is_nan() { f64::NAN } else { value + 0.0 }));
             }
             digests.push(digest(Slab::from(values).bytes()));
+            known.keep(first + step as u64, digests[digests.len() - 1]);
         }
-        of_periods.extend(digests.last().filter(|_| periods.is_other()).map(|&it| (periods.place(first), it)));
     }
     Ok(digests)
 }

@@ -15,7 +15,7 @@ use serde::Deserialize;
 use crate::{
     Aquifer, Stresses, invalid,
     sources::{Items, Sources, Tap},
-    wells::Well,
+    wells::Wells,
     window::Cell,
 };
 
@@ -178,7 +178,7 @@ impl Intake {
         block: BlockId,
         store: &Aquifer,
         step: u32,
-        wells: &[Well],
+        wells: &Wells,
     ) -> Result<Night> {
         let misfit = || invalid!("block {block} does not fit its layout; load the model again");
         let (grid, own) = layout.tile(block).ok_or_else(misfit)?;

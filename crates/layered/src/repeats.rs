@@ -111,12 +111,18 @@ impl Variable {
 
     /// Of the files that hold a step's values within a tile, unless they hold another time's too.
     pub(crate) fn hash_of_step(&self, tile: &Tile, step: u32, seals: Seals) -> Result<Option<Hash>> {
-        let axes = [("y", wide(&tile.rows)), ("x", wide(&tile.columns)), ("time", wide(&(step..step + 1)))];
-        if self.chunk_length("time") > 1 || self.length("time") <= Some(step.into()) {
-            return Ok(None);
-        }
+        let is_alone = self.chunk_length("time") == 1 && self.length("time") > Some(step.into());
+        is_alone.then(|| self.hash_of_files(tile, step, seals)).transpose()
+    }
+
+    /// The same, whatever else they hold.
+    pub(crate) fn hash_of_files(&self, tile: &Tile, step: u32, seals: Seals) -> Result<Hash> {
         let folder = self.array.storage();
-        let hashes = self.chunks(&axes)?.map(|file| Ok(folder.hash(&self.name, &file, seals)?.unwrap_or_default()));
-        Ok(Some(Hash::of_list(&hashes.collect::<Result<Vec<_>>>()?)))
+        let hash = |file: String| Ok(folder.hash(&self.name, &file, seals)?.unwrap_or_default());
+        Ok(Hash::of_list(&self.files_of_step(tile, step)?.map(hash).collect::<Result<Vec<_>>>()?))
+    }
+
+    pub(crate) fn files_of_step(&self, tile: &Tile, step: u32) -> Result<impl Iterator<Item = String> + use<'_>> {
+        self.chunks(&[("y", wide(&tile.rows)), ("x", wide(&tile.columns)), ("time", wide(&(step..step + 1)))])
     }
 }

@@ -19,7 +19,7 @@ use crate::{
     results::Timetable,
     store::ALIASES,
     variables::{OF_CELLS, exchange_of, is_boundary, is_of_the_aquifer, is_stress},
-    wells::Well,
+    wells::Wells,
 };
 
 const UNUSED_IF_STEADY: [&str; 3] = ["initial_head", "specific_storage", "specific_yield"];
@@ -39,7 +39,7 @@ pub struct Departure {
 pub struct Stresses {
     pub(crate) store: Aquifer,
     pub(crate) step: u32,
-    pub(crate) wells: Vec<Well>,
+    pub(crate) wells: Wells,
     /// The variables of the aquifer that a night or a change has altered.
     altered: Vec<String>,
     /// Whether it is of another step than the model, and so may differ in any boundary that varies in time.

@@ -1,6 +1,9 @@
 //! A model's wells, and what each gives to or takes from the cells of one block.
 
-use std::{borrow::Cow, collections::BTreeMap};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, PoisonError},
+};
 
 use freewheel_model::{
     BlockId, Error, Layout, Result, Tile,
@@ -10,19 +13,62 @@ use freewheel_model::{
 use crate::{
     Aquifer,
     boreholes::Reach,
+    location::side_by_side,
     sources::{Sources, Tap},
     store::wide,
     window::Cell,
 };
 
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Well {
-    /// Its row and column.
-    pub place: [u32; 2],
-    pub reach: Reach,
-    pub rate: f64,
-    /// The time step that it was read for.
+/// A billion cells have millions of wells, and a night's forcing waits for all of them. So their table is read in slices, side by side.
+const LEAST_SLICE: u64 = 1 << 16;
+const THREADS: usize = 8;
+
+/// Those of one time step.
+pub(crate) struct Wells {
     step: u32,
+    /// In the order of the table, and within each slice by place.
+    slices: Vec<Vec<Well>>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Well {
+    /// Its row and column.
+    place: [u32; 2],
+    reach: Reach,
+    rate: f64,
+    /// Its place in the table.
+    at: u32,
+}
+
+impl Wells {
+    /// In the order of the table.
+    fn within(&self, window: &Tile) -> Vec<&Well> {
+        let rows = self.slices.iter().flat_map(|slice| {
+            let [start, end] =
+                [window.rows.start, window.rows.end].map(|row| slice.partition_point(|it| it.place[0] < row));
+            &slice[start..end]
+        });
+        let mut wells = Vec::from_iter(rows.filter(|well| window.columns.contains(&well.place[1])));
+        wells.sort_by_key(|well| well.at);
+        wells
+    }
+
+    /// The first that lies in no tile.
+    fn stray(&self, layout: &Layout) -> Option<&Well> {
+        const BAND: u32 = 64;
+        let mut bands = BTreeMap::<u32, Vec<&Tile>>::new();
+        for tile in layout.blocks.iter().filter_map(|block| block.tile.as_ref()) {
+            (tile.rows.start / BAND..tile.rows.end.div_ceil(BAND))
+                .for_each(|band| bands.entry(band).or_default().push(tile));
+        }
+        let mut last = None::<&Tile>;
+        let is_stray = |&&Well { place: [y, x], .. }: &&Well| {
+            let search = || bands.get(&(y / BAND))?.iter().copied().find(|tile| tile.contains(y, x));
+            last = last.filter(|tile| tile.contains(y, x)).or_else(search);
+            last.is_none()
+        };
+        self.slices.iter().flatten().filter(is_stray).min_by_key(|well| well.at)
+    }
 }
 
 impl Aquifer {
@@ -39,27 +85,36 @@ impl Aquifer {
         Ok(self.well_names.get().and_then(|names| names.get(at as usize)).map(String::as_str))
     }
 
-    /// In the order of their table.
-    pub(crate) fn wells(&self, step: u32) -> Result<Vec<Well>> {
-        let Some(rates) = self.store.get("well_rate") else { return Ok(Vec::new()) };
-        let (table, time) = (self.table("well", step)?, wide(&(step..step + 1)));
-        let axes = [("well", 0..table.len() as u64), ("time", time)];
-        let rates = rates.read(axes)?;
-        let well = |(at, borehole)| match self.place(borehole) {
-            Ok((place, reach)) => Ok(Well { place, reach, rate: rates.at([at, 0]), step }),
-            Err(claim) => Err(self.named("well", at, borehole).refuse("well", claim)),
+    pub(crate) fn wells(&self, step: u32) -> Result<Wells> {
+        let Some(rates) = self.store.get("well_rate") else { return Ok(Wells { step, slices: Vec::new() }) };
+        self.check_room_for_table("well")?;
+        let columns = self.store.variables().filter(|it| it.name.starts_with("well_")).chain([rates]);
+        // No large chunk is then decoded for each of many slices.
+        let chunk = columns.map(|it| it.chunk_length("well")).fold(1, u64::max);
+        let (count, length) = (self.length_of("well"), LEAST_SLICE.next_multiple_of(chunk));
+        let read = |&first: &u64| {
+            let rows = first..count.min(first.saturating_add(length));
+            let table = self.rows_of_table("well", rows.clone(), step)?;
+            let (rates, mut wells) = (rates.read([("well", rows), ("time", wide(&(step..step + 1)))])?, Vec::new());
+            for (at, borehole) in (first as usize..).zip(table) {
+                let borehole = borehole?;
+                let refuse = |claim| self.named("well", at, &borehole).refuse("well", claim);
+                let (place, reach) = self.place(&borehole).map_err(refuse)?;
+                wells.push(Well { place, reach, rate: rates.at([wells.len(), 0]), at: at as u32 });
+            }
+            wells.sort_unstable_by_key(|well| well.place);
+            Ok(wells)
         };
-        table.iter().enumerate().map(well).collect()
+        let slices = side_by_side(&Vec::from_iter((0..count).step_by(length as usize)), THREADS, read);
+        Ok(Wells { step, slices: slices.into_iter().collect::<Result<_>>()? })
     }
 
     /// The same, read only once for all the blocks of a load.
-    pub(crate) fn wells_to_load(&self, step: u32) -> Result<Cow<'_, [Well]>> {
-        if self.loaded_wells.get().is_none() {
-            _ = self.loaded_wells.set((step, self.wells(step)?));
-        }
-        match self.loaded_wells.get() {
-            Some((loaded, wells)) if *loaded == step => Ok(wells.into()),
-            _ => self.wells(step).map(Cow::Owned),
+    pub(crate) fn wells_to_load(&self, step: u32) -> Result<Arc<Wells>> {
+        let mut loaded = self.loaded_wells.lock().unwrap_or_else(PoisonError::into_inner);
+        match loaded.as_ref().filter(|wells| wells.step == step) {
+            Some(wells) => Ok(wells.clone()),
+            None => Ok(loaded.insert(self.wells(step)?.into()).clone()),
         }
     }
 
@@ -67,37 +122,38 @@ impl Aquifer {
     /// open to an active cell.
     pub(crate) fn wells_of(
         &self,
-        wells: &[Well],
+        wells: &Wells,
         layout: &Layout,
         block: BlockId,
         window: &Tile,
         is_active: impl Fn(Cell) -> bool,
     ) -> Result<BTreeMap<Cell, Vec<(u32, f64)>>> {
         // A well that lies in no tile would be in nobody's window, so the first block looks for those.
-        if let Some(stray) = (block.index() == 0 && layout.has_holes()).then(|| stray(wells, layout)).flatten() {
-            return Err(self.refuse_inactive(stray, &wells[stray]));
+        if let Some(stray) = (block.index() == 0 && layout.has_holes()).then(|| wells.stray(layout)).flatten() {
+            return Err(self.refuse_inactive(stray, wells.step));
         }
-        let here = Vec::from_iter(wells.iter().enumerate().filter(|(_, it)| window.contains(it.place[0], it.place[1])));
-        let screened = here.iter().filter(|(_, well)| matches!(well.reach, Reach::Screen(_)));
-        let (strata, mut found) = (self.strata(screened.map(|(_, well)| well.place))?, BTreeMap::<_, Vec<_>>::new());
-        for (at, well @ &Well { place: [row, column], reach, rate, .. }) in here {
+        let here = wells.within(window);
+        let screened = here.iter().filter(|well| matches!(well.reach, Reach::Screen(_)));
+        let (strata, mut found) = (self.strata(screened.map(|well| well.place))?, BTreeMap::<_, Vec<_>>::new());
+        for well @ &Well { place: [row, column], reach, rate, at } in here {
             let shares = match reach {
                 Reach::Layer(layer) => vec![([row, column, layer], 1.0)],
                 Reach::Screen(ends) => strata.as_ref().expect("there is a screen").shares(self, well.place, ends)?,
             };
             if shares.is_empty() || !shares.iter().all(|&(cell, _)| is_active(cell)) {
-                return Err(self.refuse_inactive(at, well));
+                return Err(self.refuse_inactive(well, wells.step));
             }
-            shares.into_iter().for_each(|(cell, share)| found.entry(cell).or_default().push((at as u32, share * rate)));
+            shares.into_iter().for_each(|(cell, share)| found.entry(cell).or_default().push((at, share * rate)));
         }
         Ok(found)
     }
 
-    fn refuse_inactive(&self, at: usize, &Well { place: [row, column], reach, step, .. }: &Well) -> Error {
+    fn refuse_inactive(&self, &Well { place: [row, column], reach, at, .. }: &Well, step: u32) -> Error {
         if let Reach::Layer(layer) = reach {
-            return self.refuse([row, column, layer], &format!("has {}, but is inactive", self.a_well(at as u32)));
+            return self.refuse([row, column, layer], &format!("has {}, but is inactive", self.a_well(at)));
         }
-        let refuse = |table: Vec<_>| self.named("well", at, &table[at]).refuse("well", "meets no active cell");
+        let refuse =
+            |table: Vec<_>| self.named("well", at as usize, &table[at as usize]).refuse("well", "meets no active cell");
         self.table("well", step).map_or_else(|error| error, refuse)
     }
 
@@ -140,17 +196,4 @@ impl FailingWell {
         let named = |(well, withdrawal)| Self { withdrawal, well: Some(well), name: items.names.get(&well).cloned() };
         known.into_iter().map(named).chain(others).collect()
     }
-}
-
-/// The first well that lies in no tile.
-fn stray(wells: &[Well], layout: &Layout) -> Option<usize> {
-    const BAND: u32 = 64;
-    let mut bands = BTreeMap::<u32, Vec<&Tile>>::new();
-    for tile in layout.blocks.iter().filter_map(|block| block.tile.as_ref()) {
-        (tile.rows.start / BAND..tile.rows.end.div_ceil(BAND))
-            .for_each(|band| bands.entry(band).or_default().push(tile));
-    }
-    let is_in_a_tile =
-        |[y, x]: [u32; 2]| bands.get(&(y / BAND)).is_some_and(|it| it.iter().any(|tile| tile.contains(y, x)));
-    wells.iter().position(|well| !is_in_a_tile(well.place))
 }

@@ -67,7 +67,7 @@ impl<'a> Window<'a> {
         let (aquifer, layout, block, step) = (self.aquifer, self.layout, self.block, self.step.unwrap_or(0));
         let (patch, mut levels) = self.rows()?;
         let mut intake = Intake::of_tile(&patch).expect("it is a tile");
-        let night = intake.night_in(layout, block, aquifer, step, &aquifer.wells_to_load(step)?)?;
+        let night = intake.night_in(layout, block, aquifer, step, &*aquifer.wells_to_load(step)?)?;
         let night = levels.after_initial_heads(&patch, &intake, night)?;
         intake.pumps.clone_from(&night.pumps);
         Ok((patch.loaded_with(&night.pumps)?, levels, intake, night))

@@ -99,7 +99,6 @@ pub(super) async fn follow(
                     assembly.clone().block(block).await.map(Vec::from)
                 };
                 let made = batch.each(&layout, &in_turn).await?;
-                gateway.handle.expect_job(batch.made_bytes.load(Relaxed));
                 // The first night then need not read the rows.
                 for (&block, hashes) in &made.hashes {
                     hashes
@@ -113,7 +112,9 @@ pub(super) async fn follow(
                     ..made
                 })
             };
-            make.await.map_err(|error| gateway.locate_in(&layout, error))
+            let made = make.await.map_err(|error| gateway.locate_in(&layout, error))?;
+            gateway.handle.expect_job(batch.made_bytes.load(Relaxed));
+            Ok(made)
         }
     }
 }

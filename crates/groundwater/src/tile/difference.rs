@@ -15,21 +15,27 @@ const GROUP: usize = 64;
 /// One way through the arrays, which serves both to write a difference and to read one. Each call turns an array of the tile that
 /// is known into the other tile's, and only the writer looks at what is `wanted`.
 pub(super) trait Coder {
+    const IS_WRITER: bool;
+
     /// Whether the next array differs. Only the writer asks whether it is the same.
     fn differs(&mut self, is_same: impl FnOnce() -> bool) -> Option<bool>;
 
+    /// The writer returns no numbers, since it has them.
     fn change<T: Pod + Send>(&mut self, known: &[T], wanted: &[T]) -> Option<Vec<T>>;
 
     fn array<T: Pod + Send>(&mut self, known: &mut Slab<T>, wanted: &Slab<T>) -> Option<()> {
         if self.differs(|| std::ptr::eq(&**known, &**wanted) || known.bytes() == wanted.bytes())? {
-            *known = self.change(known, wanted)?.into();
+            let numbers = self.change(known, wanted)?;
+            *known = if Self::IS_WRITER { wanted.clone() } else { numbers.into() };
         }
         Some(())
     }
 
     fn packed(&mut self, known: &mut Packed, wanted: &Packed) -> Option<()> {
         if self.differs(|| known == wanted)? {
-            *known = self.change(&known.whole(), &wanted.whole())?.into();
+            let numbers =
+                self.change(&known.whole(), &if Self::IS_WRITER { wanted.whole() } else { Default::default() })?;
+            *known = if Self::IS_WRITER { wanted.clone() } else { numbers.into() };
         }
         Some(())
     }
@@ -71,6 +77,8 @@ fn bits<T: Pod>(number: T) -> u64 {
 }
 
 impl Coder for Vec<u8> {
+    const IS_WRITER: bool = true;
+
     fn differs(&mut self, is_same: impl FnOnce() -> bool) -> Option<bool> {
         let differs = !is_same();
         self.push(differs.into());
@@ -98,11 +106,13 @@ impl Coder for Vec<u8> {
                 self.truncate(self.len() - 8 + width);
             }
         }
-        Some(wanted.to_vec())
+        Some(Vec::new())
     }
 }
 
 impl Coder for &[u8] {
+    const IS_WRITER: bool = false;
+
     fn differs(&mut self, _: impl FnOnce() -> bool) -> Option<bool> {
         Some(*self.split_off_first()? != 0)
     }
@@ -135,6 +145,24 @@ fn take(bytes: &mut &[u8], width: usize) -> Option<u64> {
     let ahead = bytes.first_chunk().map(|&word| u64::from_le_bytes(word) & u64::MAX >> (64 - 8 * width));
     let own = bytes.split_off(..width)?;
     Some(ahead.unwrap_or_else(|| own.iter().rev().fold(0, |number, &byte| number << 8 | u64::from(byte))))
+}
+
+/// A drain's floor is its stage, and would otherwise be stored twice. So such floors are coded as NaN, which no floor is.
+fn follow_boundaries<C: Coder>(known: &mut Boundaries, wanted: &Boundaries, coder: &mut C) -> Option<()> {
+    fn with_floors(list: &Boundaries, floor: impl Fn(f64, f64) -> f64) -> Boundaries {
+        let mut floors = list.floor.whole().into_owned();
+        floors.iter_mut().zip(&*list.stage.whole()).for_each(|(it, &stage)| *it = floor(*it, stage));
+        Boundaries { floor: floors.into(), ..list.clone() }
+    }
+    let mark = |list| with_floors(list, |floor, stage| if bits(floor) == bits(stage) { f64::NAN } else { floor });
+    let mut marked = mark(known);
+    if C::IS_WRITER {
+        return marked.follow(&mark(wanted), coder);
+    }
+    marked.follow(wanted, coder)?;
+    let other = with_floors(&marked, |floor, stage| if floor.is_nan() { stage } else { floor });
+    *known = if other.floor == known.floor { Boundaries { floor: known.floor.clone(), ..other } } else { other };
+    Some(())
 }
 
 impl Tile {
@@ -183,19 +211,7 @@ impl Tile {
         }
         self.held.follow(&wanted.held, coder)?;
         self.leaks.follow(&wanted.leaks, coder)?;
-        // A drain's floor is its stage, and would otherwise be stored twice. No floor is NaN.
-        let mark = |list: &Boundaries| Boundaries {
-            floor: (list.floor.whole().iter().zip(&*list.stage.whole()))
-                .map(|(&it, &stage)| if bits(it) == bits(stage) { f64::NAN } else { it })
-                .collect(),
-            ..list.clone()
-        };
-        let mut marked = mark(&self.boundaries);
-        marked.follow(&mark(&wanted.boundaries), coder)?;
-        let floors =
-            marked.floor.iter().zip(marked.stage.iter()).map(|(it, stage)| if it.is_nan() { stage } else { it });
-        let floor = Some(Packed::from_iter(floors)).filter(|floor| *floor != self.boundaries.floor);
-        self.boundaries = Boundaries { floor: floor.unwrap_or_else(|| self.boundaries.floor.clone()), ..marked };
+        follow_boundaries(&mut self.boundaries, &wanted.boundaries, coder)?;
         self.evapotranspiration.follow(&wanted.evapotranspiration, coder)?;
         self.supports.follow(&wanted.supports, coder)?;
         self.fixed_faces.follow(&wanted.fixed_faces, coder)?;

@@ -1,5 +1,7 @@
 //! What only some cells have. A list is one array for each field, in order of cell, and a cell may come any number of times.
 
+use std::{borrow::Cow, ops::Range};
+
 use bytemuck::Pod;
 use freewheel_numerics::{ArrayReader, ArrayWriter, Slab};
 
@@ -27,12 +29,26 @@ impl Number for u8 {
 }
 
 /// The array of one of a list's fields.
-trait Field<T: Default>: FromIterator<T> {
+trait Field<T: Copy + Default>: FromIterator<T> + From<Vec<T>> {
+    fn values(&self) -> Cow<'_, [T]>;
     fn value(&self, at: usize) -> Option<T>;
     fn store<'a>(&'a self, to: &mut ArrayWriter<'a>);
     fn open(from: &mut ArrayReader) -> Option<Self>;
     fn unpack(&mut self) {}
     fn code(&mut self, wanted: &Self, coder: &mut impl Coder) -> Option<()>;
+
+    fn spliced<R>(&self, splice: &Splice<R>, field: impl Fn(&R) -> T) -> Self {
+        let (old, mut new, mut done) = (self.values(), splice.records.iter().map(field), 0);
+        let mut values = Vec::with_capacity(old.len() + splice.records.len());
+        for (gone, count) in &splice.places {
+            values.extend_from_slice(&old[done..gone.start]);
+            values.extend(new.by_ref().take(*count));
+            done = gone.end;
+        }
+        values.extend_from_slice(&old[done..]);
+        values.shrink_to_fit();
+        values.into()
+    }
 
     /// Moves it to its records' new [places](Coder::cells).
     fn rearrange(&mut self, places: Option<&[u32]>) {
@@ -43,6 +59,10 @@ trait Field<T: Default>: FromIterator<T> {
 }
 
 impl<T: Pod + Send + Default> Field<T> for Slab<T> {
+    fn values(&self) -> Cow<'_, [T]> {
+        Cow::Borrowed(self)
+    }
+
     #[inline(always)]
     fn value(&self, at: usize) -> Option<T> {
         self.get(at).copied()
@@ -62,6 +82,10 @@ impl<T: Pod + Send + Default> Field<T> for Slab<T> {
 }
 
 impl Field<f64> for Packed {
+    fn values(&self) -> Cow<'_, [f64]> {
+        self.whole()
+    }
+
     #[inline(always)]
     fn value(&self, at: usize) -> Option<f64> {
         self.get(at)
@@ -81,6 +105,29 @@ impl Field<f64> for Packed {
 
     fn code(&mut self, wanted: &Self, coder: &mut impl Coder) -> Option<()> {
         coder.packed(self, wanted)
+    }
+}
+
+/// Records that take the places of some of a list's.
+pub(super) struct Splice<R> {
+    /// In order: the places that go, and how many records come there.
+    places: Vec<(Range<usize>, usize)>,
+    records: Vec<R>,
+}
+
+impl<R: Copy> Splice<R> {
+    pub fn new() -> Self {
+        Self { places: Vec::new(), records: Vec::new() }
+    }
+
+    #[inline]
+    pub fn replace(&mut self, gone: Range<usize>, records: &[R]) {
+        match self.places.last_mut() {
+            _ if gone.is_empty() && records.is_empty() => {}
+            Some((last, count)) if last.end == gone.start => (last.end, *count) = (gone.end, *count + records.len()),
+            _ => self.places.push((gone, records.len())),
+        }
+        self.records.extend_from_slice(records);
     }
 }
 
@@ -169,6 +216,14 @@ macro_rules! list {
             #[allow(dead_code, reason = "a forcing has its withdrawals whole")]
             pub(super) fn in_layers(records: Vec<$Record>, columns: usize) -> Self {
                 Self::of_pieces(&by_layer(&records, columns, |record| record.cell as usize))
+            }
+
+            #[allow(dead_code, reason = "only boundaries are relisted")]
+            pub(super) fn spliced(&self, splice: &Splice<$Record>) -> Self {
+                if splice.places.is_empty() {
+                    return self.clone();
+                }
+                Self { cell: self.cell.spliced(splice, |it| it.cell), $($field: self.$field.spliced(splice, |it| it.$field)),+ }
             }
 
             fn of_pieces(pieces: &[&[$Record]]) -> Self {

@@ -3,9 +3,9 @@
 //! The outcome is bit for bit what [assembly](Tile::assemble) would give, or else there is none. A tile has forgotten the
 //! conductivities that a new support needs, and which cell is to be named in a refusal is also left to assembly.
 
-use std::iter::Peekable;
+use std::ops::Range;
 
-use super::{At, Boundary, Evapotranspiration, Ground, Role, Stores, Tile, assembly::NO_FLOOR};
+use super::{At, Boundary, Evapotranspiration, Ground, Role, Stores, Tile, assembly::NO_FLOOR, lists::Splice};
 use crate::{Exchange, Formulation, Stress, ground::highest_support};
 
 /// No sum of a cell's conductances overflows if each is under this.
@@ -36,31 +36,26 @@ impl Tile {
         replaced: &[Exchange],
         initial_head: impl Fn(At) -> Option<f64>,
     ) -> Option<Self> {
-        let (count, is_replaced) = (self.columns.len(), |it: u8| replaced.iter().any(|&other| other as u8 == it));
-        let replaces_evapotranspiration = replaced.contains(&Exchange::Evapotranspiration);
-        let (footings, mut is_covered) = (self.footings(), vec![false; count]);
-        let (mut old_leaks, mut old_boundaries) = (self.leaks.iter().peekable(), self.boundaries.iter().peekable());
-        let mut old_evapotranspiration = self.evapotranspiration.iter().peekable();
-        let mut boundaries = Vec::with_capacity(self.boundaries.cell.len() + ground.count_boundaries() / 8);
-        let (mut leaks, mut evapotranspiration, mut new_roles) = (Vec::new(), Vec::new(), Vec::new());
-        let mut own = Records::default();
-        for layer in 0..self.layers {
-            for (column, [row, x]) in self.columns.places().enumerate() {
+        let (count, mask) = (self.columns.len(), replaced.iter().fold(0_u32, |mask, &it| mask | 1 << it as u8));
+        let is_replaced = |exchange: u8| mask >> exchange & 1 == 1;
+        let replaces_evapotranspiration = is_replaced(Exchange::Evapotranspiration as u8);
+        let (footings, mut is_covered, roles) = (self.footings(), vec![false; count], &*self.roles);
+        let mut cursors = [&self.leaks.cell, &self.boundaries.cell, &self.evapotranspiration.cell].map(|it| (&**it, 0));
+        let exchanges = [&*self.leaks.exchange, &*self.boundaries.exchange];
+        let (mut leaks, mut boundaries, mut evapotranspiration) = (Splice::new(), Splice::new(), Splice::new());
+        let (mut own, mut new_roles) = (Records::default(), Vec::new());
+        for (layer, row) in (0..self.layers).flat_map(|layer| self.columns.rows().map(move |row| (layer, row))) {
+            let columns = self.columns.of_row(row);
+            for (column, &x) in columns.clone().zip(&self.columns.x[columns]) {
                 let (cell, at) = (layer * count + column, [row, x, layer as u32]);
-                let mut role = self.role(cell);
+                let role = Role::of(roles[cell]);
                 if matches!(role, Role::Inactive | Role::Halo) {
                     continue;
                 }
-                let (mut is_changed, mut was_held) = (false, false);
-                own.boundaries.clear();
-                let mut meet_old = |it: Boundary| {
-                    was_held |= it.holds();
-                    if is_replaced(it.exchange) { is_changed = true } else { own.boundaries.push(it) }
-                };
-                take(&mut old_leaks, |it| it.cell as usize == cell).for_each(&mut meet_old);
-                take(&mut old_boundaries, |it| it.cell as usize == cell).for_each(meet_old);
-                own.evapotranspiration = old_evapotranspiration.next_if(|it| it.cell as usize == cell);
-                is_changed |= own.evapotranspiration.take_if(|_| replaces_evapotranspiration).is_some();
+                let [of_leaks, of_boundaries, of_evapotranspiration] = cursors.each_mut().map(|it| advance(it, cell));
+                let mut is_changed = exchanges[0][of_leaks.clone()].iter().any(|&it| is_replaced(it))
+                    || exchanges[1][of_boundaries.clone()].iter().any(|&it| is_replaced(it))
+                    || replaces_evapotranspiration && !of_evapotranspiration.is_empty();
 
                 let footing = footings.get(column).copied().unwrap_or(Footing::NONE);
                 let (is_surface, mut is_sound) = (!std::mem::replace(&mut is_covered[column], true), true);
@@ -73,20 +68,37 @@ impl Tile {
                 });
                 // What a fixed head had before is in no list.
                 (is_sound && !(footing.is_lowered && (is_changed || role == Role::Fixed))).then_some(())?;
-                if is_changed {
-                    own.boundaries.sort_by_key(|it| it.exchange);
-                    let settled = self.settle(cell, &own, was_held)?;
-                    if std::mem::replace(&mut role, settled) != settled {
-                        let needs_datum = role == Role::Confined && self.storage.is_some();
-                        new_roles.push((cell, role, if needs_datum { initial_head(at)? } else { 0.0 }));
-                    }
+                if !is_changed {
+                    continue;
                 }
-                let list = if role == Role::Linear { &mut leaks } else { &mut boundaries };
-                own.boundaries.iter().for_each(|&it| list.push(it));
-                evapotranspiration.extend(own.evapotranspiration);
+
+                let old = of_leaks.clone().map(|it| self.leaks.get(it));
+                let mut was_held = false;
+                for it in old.chain(of_boundaries.clone().map(|it| self.boundaries.get(it))) {
+                    was_held |= it.holds();
+                    own.boundaries.extend(Some(it).filter(|it| !is_replaced(it.exchange)));
+                }
+                own.boundaries.sort_by_key(|it| it.exchange);
+                if replaces_evapotranspiration {
+                    evapotranspiration.replace(of_evapotranspiration, own.evapotranspiration.as_slice());
+                } else {
+                    own.evapotranspiration = of_evapotranspiration.last().map(|it| self.evapotranspiration.get(it));
+                }
+                let settled = self.settle(cell, &own, was_held)?;
+                if settled != role {
+                    let needs_datum = settled == Role::Confined && self.storage.is_some();
+                    new_roles.push((cell, settled, if needs_datum { initial_head(at)? } else { 0.0 }));
+                }
+                let (linear, others) =
+                    own.boundaries.split_at(if settled == Role::Linear { own.boundaries.len() } else { 0 });
+                leaks.replace(of_leaks, linear);
+                boundaries.replace(of_boundaries, others);
+                own.boundaries.clear();
+                own.evapotranspiration = None;
             }
         }
-        let (leaks, boundaries, evapotranspiration) = (leaks.into(), boundaries.into(), evapotranspiration.into());
+        let (leaks, boundaries) = (self.leaks.spliced(&leaks), self.boundaries.spliced(&boundaries));
+        let evapotranspiration = self.evapotranspiration.spliced(&evapotranspiration);
         Some(Self { leaks, boundaries, evapotranspiration, ..self.clone() }.with_roles(&new_roles))
     }
 
@@ -210,7 +222,12 @@ impl Footing {
     const NONE: Self = Self { level: f64::NEG_INFINITY, is_lowered: false };
 }
 
+/// The places of a cell's records in a list, whose earlier cells have all been passed.
 #[inline(always)]
-fn take<I: Iterator>(records: &mut Peekable<I>, fits: impl Fn(&I::Item) -> bool) -> impl Iterator<Item = I::Item> {
-    std::iter::from_fn(move || records.next_if(&fits))
+fn advance((cells, place): &mut (&[u32], usize), cell: usize) -> Range<usize> {
+    let start = *place;
+    while cells.get(*place) == Some(&(cell as u32)) {
+        *place += 1;
+    }
+    start..*place
 }

@@ -216,10 +216,16 @@ impl Sweeper {
 
 /// Returns to the kernel all the memory that has been freed.
 pub(super) fn give_back() {
-    // SAFETY: neither touches a block that is in use, and this is never called from within either allocator.
+    // SAFETY: it touches no block that is in use, and this is never called from within the allocator.
+    unsafe { mi_collect(true) };
+    give_back_small_blocks();
+}
+
+/// Returns what threads have freed into heaps of their own, where no other thread could use it.
+pub(super) fn give_back_small_blocks() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: it touches no block that is in use.
     unsafe {
-        mi_collect(true);
-        #[cfg(all(target_os = "linux", target_env = "gnu"))]
         libc::malloc_trim(0);
     }
 }

@@ -14,13 +14,17 @@ use super::{allowance, memory, scheduling};
 const JOB_OVER_ROWS: f64 = 1.75;
 /// A smaller job finds most of its memory among what the load has freed.
 const LEAST_BYTES: u64 = 1 << 30;
+/// With a heap for each thread, a job cannot use what the load has freed.
+const LEAST_GIVEN_BACK: u64 = 32 << 20;
 const PIECE_BYTES: u64 = 1 << 20;
 
 static BYTES_TO_TOUCH: AtomicU64 = AtomicU64::new(0);
 
 pub fn prime_for(rows_bytes: u64, threads: usize) {
     let bytes = (JOB_OVER_ROWS * rows_bytes as f64) as u64;
-    if bytes >= LEAST_BYTES && memory::has_one_heap() && BYTES_TO_TOUCH.swap(bytes, Relaxed) == 0 {
+    if !memory::has_one_heap() && bytes >= LEAST_GIVEN_BACK {
+        memory::give_back_small_blocks();
+    } else if bytes >= LEAST_BYTES && memory::has_one_heap() && BYTES_TO_TOUCH.swap(bytes, Relaxed) == 0 {
         let may_go_on = || allowance::has_room_to_spare(PIECE_BYTES);
         let prime = move || {
             scheduling::give_way();
