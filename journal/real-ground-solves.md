@@ -15,7 +15,7 @@ busy threads as cores and the build was incremental, so times are good only as r
 
 ## What is in the product
 
-Ties have [since](water-on-borders.md) been taken out, and a leap keeps its best heads.
+Ties have [since](water-on-borders.md) been taken out, and a leap keeps its best heads. [Joint solves](joint-solves.md) have replaced the softening of points that creep.
 
 | Change | Replaces | Gain by itself |
 | --- | --- | --- |

@@ -2,6 +2,8 @@
 
 **The problem.** In a night of 9 million cells the median block is done in 17 sweeps, and two to four need 50 or more. Two billion cells have thousands of such places, and one that never ends stops the job.
 
+[The next page](joint-solves.md) has the cause, and the cure.
+
 **How it was measured.** *Rounds* are from a scratch driver that ran the real units in lockstep, and repeat exactly. *Sweeps* are from the same units in simulated time, on two to four workers that stall at random.
 The *windows* are 94 squares of 224 by 224 columns with many wells, cut at random from Europe at 9 million cells (a mean year and a drought) and from India, each in 4, 6 or 9 blocks. Half were held back from tuning.
 Their overlap is 8 columns, where large blocks have 16, so they are harder than a real night. The machine had four times as many busy threads as cores, so times say little.

@@ -107,3 +107,25 @@ def test_time_steps_balance_with_their_own_month_and_past_alone(tmp_path, region
     assert steps.relative_residual(count - 1, heads[-1], heads[-2]) <= 1e-8
     assert steps.relative_residual(count - 1, heads[-1], heads[-3]) > 1e-3
     assert steps.relative_residual(0, heads[-1], heads[-2]) > 1e-3
+
+
+@pytest.mark.parametrize(
+    ("rows", "columns"), [(range(15_872, 16_064), range(32_128, 32_384)), (range(31_984, 32_240), range(1552, 1744))]
+)
+def test_a_place_that_held_up_a_billion_cells_is_certified_in_two_blocks(tmp_path, rows, columns):
+    model = RealGround("europe", 1e9, seed=270110, period=2)
+    variables = model.variables(Window(rows, columns))
+    rates = variables.pop("well_rate")
+    y, x = model.sheet.dy * (len(rows) - 0.5 - np.arange(len(rows))), model.sheet.dx * (0.5 + np.arange(len(columns)))
+    arrays = {name: (("drain_system", "layer", "y", "x")[-it.ndim :], it) for name, it in variables.items()}
+    down, along = np.nonzero(rates)
+    xr.Dataset(arrays, {"layer": [0, 1], "y": y, "x": x}).assign(
+        well_y=("well", y[down]),
+        well_x=("well", x[along]),
+        well_rate=("well", rates[down, along]),
+        well_layer=1,
+        convertible=True,
+        upstream_weighting=True,
+    ).to_zarr(tmp_path / "window.zarr", write_empty_chunks=True)
+    job = freewheel("solve", tmp_path / "window.zarr", "--blocks", 2, "--time-limit", 120, "--json").json()
+    assert (job["certified"], job["method"]) == (True, "nonlinear-tiers")

@@ -87,8 +87,11 @@ impl Diagnosis {
             );
         }
         if layout.nonlinear.is_some() {
-            return "the equations may have no solution. In an aquifer, wells in confined cells may take more than can reach them"
-                .into();
+            let place = |best: Residual| format!(", and are furthest from one at {}", layout.name_of(best.worst_row));
+            return format!(
+                "the equations may have no solution{}. In an aquifer, wells in confined cells may take more than can reach them",
+                best.filter(Residual::is_finite).map(place).unwrap_or_default()
+            );
         }
         let Self::Known { dominance: Dominance { row_ratio, column_ratio, .. }, .. } = *self else {
             return "the system may be singular or far from diagonally dominant, which `freewheel inspect` would show"

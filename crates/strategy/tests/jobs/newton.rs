@@ -54,7 +54,7 @@ fn steps_that_get_nowhere_give_way_to_the_last_method_or_end_the_job() {
         job.runs([0.1])
     };
     assert_eq!(stand_still(), Next::Begin { set_up_anew: false });
-    assert!(gives_up(stand_still(), "may have no solution"));
+    assert!(gives_up(stand_still(), "may have no solution, and are furthest from one at "));
 
     // Only an aquifer is polished.
     let mut job =

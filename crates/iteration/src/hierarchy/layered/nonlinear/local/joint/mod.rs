@@ -77,6 +77,8 @@ pub(in crate::hierarchy::layered) struct Joints {
     stalled: Vec<Place>,
     searches: Vec<Search>,
     bodies: Vec<Body>,
+    /// The columns that the last search to find nothing had reached, in order, and for how many spells more no other begins there.
+    too_wide: (Vec<Place>, u32),
     /// The slots of all cores, its own and others', in order.
     held: Vec<usize>,
     held_points: Vec<usize>,
@@ -191,7 +193,7 @@ impl Joints {
     }
 
     /// Of one with local solves.
-    pub fn note_sweep(&mut self, system: &System, x: &[f64], residual_squared: f64) {
+    pub fn note_sweep(&mut self, system: &System, x: &[f64], residual_squared: f64, is_on_hard_ground: bool) {
         if self.neighbours.is_empty() || system.tile.tables.is_empty() {
             return;
         }
@@ -201,7 +203,8 @@ impl Joints {
         };
         self.residual = residual_squared.sqrt();
         self.discord = watch.note_sweep(x, residual_squared, |slot| self.held.binary_search(&slot).is_ok());
-        if let Some(stalled) = watch.judge() {
+        if let Some(stalled) = watch.judge(is_on_hard_ground) {
+            self.too_wide.1 = self.too_wide.1.saturating_sub(1);
             self.stalled = stalled;
             self.bodies.iter_mut().for_each(|body| body.age += 1);
         }
@@ -214,7 +217,9 @@ impl Joints {
         }
         let mut begun = 0;
         for seed in std::mem::take(&mut self.stalled) {
-            let is_sought = self.searches.iter().any(|search| search.reached.binary_search(&seed).is_ok());
+            let mut reached =
+                self.searches.iter().map(|it| &it.reached).chain((self.too_wide.1 > 0).then_some(&self.too_wide.0));
+            let is_sought = reached.any(|places| places.binary_search(&seed).is_ok());
             let former = self.bodies.iter().find(|body| body.has_in_core(seed));
             let is_new = former.is_some_and(|body| body.age < LEAST_AGE);
             if begun < MOST_SEARCHES && !is_sought && !is_new && !self.is_a_seniors(system, seed) {
@@ -234,7 +239,7 @@ impl Joints {
     fn advance(&mut self, mut search: Search, system: &System, x: &[f64]) {
         match ROOM.with_borrow_mut(|room| search.advance(system, x, &self.neighbours, &mut room.flows)) {
             Found::Waiting => self.searches.push(search),
-            Found::Nothing => {}
+            Found::Nothing => self.too_wide = (search.reached, LEAST_AGE),
             Found::Body(_) if self.is_a_seniors(system, search.seed) => {}
             Found::Body(mut body) => {
                 body.find_slots(system);

@@ -17,6 +17,8 @@ const LONGEST_SPELL: u32 = 60;
 /// A stretch stalls if its stir is this part of the last spell's, and this part of the worst stretch's, and more than the block's own residual.
 const SLOW: f64 = 0.3;
 const LEAST_OF_WORST: f64 = 0.1;
+/// On easy ground the tier above is more likely to be late than wrong, so a stall must last so many spells more.
+const SPELLS_ON_EASY_GROUND: u32 = 3;
 /// Under so many roundings, a stir is no trouble.
 const FLOOR: f64 = 1e4;
 /// The border is judged in stretches of 16 columns.
@@ -109,20 +111,20 @@ impl Watch {
     }
 
     /// If a spell has ended, the places that have stalled, the worst first.
-    pub fn judge(&mut self) -> Option<Vec<Place>> {
+    pub fn judge(&mut self, is_on_hard_ground: bool) -> Option<Vec<Place>> {
         (self.sweeps >= if self.awaits_round_trip() { LONGEST_SPELL } else { SPELL }).then_some(())?;
         let (sweeps, residual) = (f64::from(std::mem::take(&mut self.sweeps)), std::mem::take(&mut self.residual));
         let by_stretches = || self.cells.chunk_by(|a, b| stretch(a) == stretch(b));
         let sum = |cells: &[Cell]| cells.iter().map(|cell| cell.stir).sum::<f64>();
         let least = (LEAST_OF_WORST * by_stretches().map(sum).fold(0.0, f64::max)).max(residual);
-        let mut stalled = Vec::new();
+        let (patience, mut stalled) = (if is_on_hard_ground { 0 } else { SPELLS_ON_EASY_GROUND }, Vec::new());
         for (cells, it) in by_stretches().zip(&mut self.stretches) {
             let rounding = f64::EPSILON * cells.iter().map(|cell| cell.conductance * cell.former.abs()).sum::<f64>();
             let stir = sum(cells) / sweeps;
             let is_slow = it.stir.replace(stir).is_some_and(|before| stir > SLOW * before);
             it.stalls = if is_slow && stir > (least / sweeps).max(FLOOR * rounding) { it.stalls + 1 } else { 0 };
             let worst = cells.iter().max_by(|a, b| a.stir.total_cmp(&b.stir)).expect("a stretch has cells");
-            if it.stalls > it.reports + u32::from(worst.is_junior) {
+            if it.stalls > patience + it.reports + u32::from(worst.is_junior) {
                 (it.stalls, it.reports) = (0, it.reports + 1);
                 stalled.push((stir, worst.place));
             }
