@@ -14,6 +14,10 @@ It has half of a real machine's result to send, no slow start, and cores that ne
 | A forcing is used once it is made | A block waited for its sync | In the simulator, blocks sweep while no disk syncs |
 | Spares wait within a site while a job starts or ends | They took 120 to 160 MB/s of each machine | Not timed |
 
+On the 54 machines, three warm nights with these changes had swept on half of the machines after 1.3 to 1.6 s, and on all after 1.8 to 3.7. Other fleets had taken 2.1 to 3.8 s, and 3.5 to 8.2.
+Those nights ended 1.8 to 3.0 s after their calls, without bases. They were acknowledged 1.8 to 3.3 s after their orders, and the client had waited 0.9 s before the order, which we did not trace.
+Machines still sent 130 to 185 MB/s as each began: spares that were under way are not called back.
+
 Simulated, with all but the last, the median block first sweeps at 0.88 s for 1.09, and the night takes 5.70 s for 5.87.
 
 A nonlinear share is a residual at stated coarse values. So an old one is just that of a block whose forcing has yet to change, and needs no special care.
@@ -35,6 +39,14 @@ It costs a copy of the values, two more packings and three unpackings, and 3 byt
 | --- | --- |
 | The last night's result as the base | Heads move by centimetres between nights, which leaves all but a few bits |
 | Storing the base, and the difference beside it | It would halve the writing too. But a blob would then be two files, for every reader, repair and scrub |
+
+## Relief on real ground
+
+At two billion real cells, setting blocks up and settling them took a third of all computing, and most of it once nearly all blocks rested. We blamed the pace, which misjudges blocks whose sweeps differ fivefold.
+But only some 600 blocks ever had a second host. Each move [made all other hot standbys begin again](bugs/N970-a-move-restarts-every-hot-standby.md), so the same moves were tried for 110 s.
+
+Beside that mend, a block now gets a hot standby only while its residual is 300 times its aim, and loses it at 3 times. A standby must make all of the block's sweeps again, which late in a job gains nothing.
+A relieved host also keeps only its share of the second copies. Simulated, a worker that turns five times slower costs 1.07 times the calm night, for 1.32 in one run before. None of this has run on a fleet.
 
 ## Memory
 

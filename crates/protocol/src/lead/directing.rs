@@ -134,7 +134,12 @@ impl Lead {
             maker.into_iter().for_each(|maker| provide_rows(maker, plan));
 
             let is_on_its_way = host != home && rows.is_some() && home_is_ready;
-            if is_on_its_way && self.relief.has_acted_in(&order.work) && joined_underway && cast.can_have_standbys() {
+            if is_on_its_way
+                && self.relief.has_acted_in(&order.work)
+                && joined_underway
+                && cast.can_have_standbys()
+                && cast.is_worth_moving(unit, were_hot.get(&unit) == Some(&home), post)
+            {
                 let duty = self.equip(home, unit, true, order, blob, plan);
                 plan.stand_by(order.work, unit, host, (home, Standby::Hot), duty);
                 cast.hot.insert(unit, home);

@@ -21,6 +21,10 @@ const FEWEST_BLOCKS: usize = 128;
 const FULLEST: f64 = 0.75;
 /// A standby has caught up when its residual is within this factor of the host's.
 const LAG: f32 = 2.0;
+/// A hot standby must make all of a block's sweeps again. So one begins only while the block is this many times short of having
+/// done its part, and is given up at the second.
+const WORTH_BEGINNING: f64 = 300.0;
+const WORTH_GOING_ON: f64 = 3.0;
 
 impl Cast {
     /// A successor of these methods sets up by itself, and settles without upsetting the others.
@@ -39,13 +43,25 @@ impl Cast {
         self.can_have_standbys() && matrix.is_none() && past.or(sent_past).is_none()
     }
 
+    /// Whether a block has enough sweeps left to pay for a hot standby. One that has yet to sweep has.
+    pub fn is_worth_moving(&self, unit: UnitId, is_hot: bool, post: &Post) -> bool {
+        let factor = if is_hot { WORTH_GOING_ON } else { WORTH_BEGINNING };
+        let least = factor * (self.work.ample.residual_squared * self.placement.units[&unit].weight).sqrt();
+        self.residual_of(unit, post).is_none_or(|residual| f64::from(residual) >= least)
+    }
+
+    /// At its host.
+    fn residual_of(&self, unit: UnitId, post: &Post) -> Option<f32> {
+        let pulse = post.heard(self.host_of(unit)?)?.pulse.as_ref()?.of(self.work.run.run)?;
+        pulse.blocks.iter().find(|view| unit.block() == Some(view.block)).map(|view| view.residual)
+    }
+
     /// Whether the hot standby at a block's home is ready to take it over. That would spoil a snapshot.
     pub fn has_caught_up(&self, unit: UnitId, home: WorkerId, post: &Post) -> bool {
-        let pulse = |worker| post.heard(worker)?.pulse.as_ref()?.of(self.work.run.run);
-        let hosts = || pulse(self.host_of(unit)?)?.blocks.iter().find(|view| unit.block() == Some(view.block));
-        let settled = pulse(home).and_then(|pulse| pulse.settled.iter().find(|(its, _)| *its == unit));
+        let pulse = post.heard(home).and_then(|heard| heard.pulse.as_ref()?.of(self.work.run.run));
+        let settled = pulse.and_then(|pulse| pulse.settled.iter().find(|(its, _)| *its == unit));
         self.work.snapshot.is_none()
-            && settled.is_some_and(|&(_, residual)| hosts().is_some_and(|view| residual <= LAG * view.residual))
+            && settled.is_some_and(|&(_, residual)| self.residual_of(unit, post).is_some_and(|it| residual <= LAG * it))
     }
 }
 

@@ -68,6 +68,8 @@ pub(crate) struct World {
     pub set_ups: u64,
     /// How many blocks have sent their mirrors a base.
     pub bases: u64,
+    /// Where each successor or standby has begun a run.
+    pub late_beginnings: Vec<(Node, freewheel_iteration::UnitId)>,
     /// What each recipe that has been sent makes, by dataset and then by block.
     pub recipes: BTreeMap<Bytes, Vec<Vec<Bytes>>>,
     pub sightings: Vec<Sighting>,
@@ -173,6 +175,7 @@ impl World {
             tasks,
             set_ups,
             bases: 0,
+            late_beginnings: Vec::new(),
             recipes: BTreeMap::new(),
             sightings,
             story_can_go_on,

@@ -359,7 +359,10 @@ impl World {
                 process.tasks[usize::from(task.0.is_express)] += 1;
                 assert!(process.tasks[0] <= process.threads && process.tasks[1] <= express_threads(process.threads));
                 self.tasks[usize::from(task.0.is_express)] += 1;
+                let unit = task.0.unit;
                 let (computed, effort) = task.run_metered();
+                self.late_beginnings
+                    .extend(unit.filter(|_| effort == freewheel_protocol::Effort::BeginLate).map(|it| (node, it)));
                 let frozen =
                     computed.frozen().map(|(number, block, x)| Sighting::Froze(number, block, x.bytes().clone()));
                 self.sightings.extend(frozen);

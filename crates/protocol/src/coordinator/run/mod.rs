@@ -32,6 +32,7 @@ pub(super) struct Run {
     pub has_marched: bool,
     pub timing: Timing,
     pub vigil: Vigil,
+    has_been_underway: bool,
     /// Since when it has lacked memory that it has no hope of getting.
     pub starving_since: Option<Time>,
     /// The blocks of its guess that have no copy. Only the coordinator that began the run knows what they were then.
@@ -68,8 +69,9 @@ impl Run {
         Some(self.progress.detection_s / self.progress.busy_s).filter(|it| it.is_finite()).unwrap_or(0.0)
     }
 
+    /// Once it is, it stays so, though a block that has just moved has made no round.
     pub fn is_underway(&self) -> bool {
-        self.progress.rounds > 1 || self.has_marched
+        self.has_been_underway || self.progress.rounds > 1 || self.has_marched
     }
 
     pub fn is_linearised(&self) -> bool {
@@ -205,6 +207,7 @@ impl Coordinator {
         let job = self.ledger.wanted.jobs.get(&id);
         let sent_past =
             job.filter(|job| self.ledger.wanted.is_step_from_its_guess(job)).and_then(|job| job.guess).map(|it| it.id);
+        run.has_been_underway |= run.progress.rounds > 1;
         run.progress = sites.progress(run.order.run);
         // The record knows nothing of the time since the last coordinator's last write.
         let witnessed_s = run.order.began_s + run.progress.age_s;

@@ -144,6 +144,7 @@ impl Coordinator {
             order,
             layout,
             progress,
+            has_been_underway: false,
             snapshot,
             march: None,
             has_marched: false,

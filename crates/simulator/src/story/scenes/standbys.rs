@@ -1,8 +1,8 @@
 //! A large job's units are kept ready on a second worker, and move there without throwing the job back.
 
-use std::{rc::Rc, time::Duration};
+use std::{collections::BTreeSet, rc::Rc, time::Duration};
 
-use freewheel_iteration::Method;
+use freewheel_iteration::{Method, UnitId};
 use freewheel_protocol::{Input, JobId, JobRecord, ModelId, Pool, Room};
 use futures::future::try_join;
 
@@ -132,6 +132,32 @@ fn a_slow_host_sweeps_its_blocks_until_their_standbys_have_caught_up() {
             Ok(())
         });
     }
+}
+
+#[test] // N970
+fn one_move_makes_no_other_standby_begin_again() {
+    let begun = late_beginnings(1, 1);
+    assert!(!begun.is_empty() && BTreeSet::from_iter(&begun).len() == begun.len(), "{begun:?}");
+}
+
+#[test]
+fn a_block_that_is_nearly_done_stays_on_its_slow_host() {
+    assert_eq!(late_beginnings(2, 5), []);
+}
+
+/// In a night in which a machine turns slow after so many digits.
+fn late_beginnings(seed: u64, digits: i32) -> Vec<(Node, UnitId)> {
+    play(seed, 4, BASIN, async move |nights, _| {
+        let simulation = nights.simulation;
+        simulation.sleep(DAY).await;
+        let (job, victim) = (nights.begin(digits).await?, nights.follower());
+        simulation.world()[victim].throttle = 2.0;
+        simulation.world().late_beginnings.clear();
+        while !simulation.auditor().catalog.jobs[&job.id].state.has_ended() {
+            simulation.sleep(GLANCE).await;
+        }
+        Ok(simulation.world().late_beginnings.clone())
+    })
 }
 
 /// Each machine has 36 blocks, and takes 180 ms to sweep them.
