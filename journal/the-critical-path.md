@@ -46,7 +46,7 @@ At two billion real cells, setting blocks up and settling them took a third of a
 But only some 600 blocks ever had a second host. Each move [made all other hot standbys begin again](bugs/N970-a-move-restarts-every-hot-standby.md), so the same moves were tried for 110 s.
 
 Beside that mend, a block now gets a hot standby only while its residual is 300 times its aim, and loses it at 3 times. A standby must make all of the block's sweeps again, which late in a job gains nothing.
-A relieved host also keeps only its share of the second copies. Simulated, a worker that turns five times slower costs 1.07 times the calm night, for 1.32 in one run before. None of this has run on a fleet.
+A relieved host also keeps only its share of the second copies. Simulated, a worker that turns five times slower costs 1.06 times the calm night, for 1.32 in one run before. None of this has run on a fleet.
 
 ## Memory
 
