@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// Conductances are in proportion to a wet thickness, which may change by this part of itself before the cell has strayed.
-const DRIFT: f64 = 0.1;
+const DRIFT: f64 = 0.3;
 /// A stray is relaxed until its step crosses no switch, but no more than so many times.
 const MOST_STEPS: usize = 12;
 

@@ -10,7 +10,7 @@ const SIDE: usize = 4;
 
 /// How many steps [`read_heads`] and [`write_residuals`] take between them, on so many layers each.
 pub(super) fn steps(columns: usize, [read, written]: [usize; 2]) -> usize {
-    (columns / SIDE) * ((read / SIDE + (read % SIDE).div_ceil(2)) + (written / SIDE + written % SIDE))
+    (columns / SIDE) * ((read / SIDE + (read % SIDE).div_ceil(2)) + (written / SIDE + (written % SIDE).div_ceil(2)))
 }
 
 #[inline]
@@ -40,9 +40,12 @@ pub(super) fn write_residuals(r: &mut [f32], first_slots: &[u32], lines: &[Line]
     for (at, lines) in fours.iter().enumerate() {
         write(r, SIDE * at, first_slots, lines.each_ref().map(|line| &line.losses[skipped..]), ahead);
     }
-    rest.iter()
-        .zip(SIDE * fours.len()..)
-        .for_each(|(line, layer)| write(r, layer, first_slots, [&line.losses[skipped..]], ahead));
+    for (lines, layer) in rest.chunks(2).zip((SIDE * fours.len()..).step_by(2)) {
+        match lines {
+            [upper, lower] => write(r, layer, first_slots, [upper, lower].map(|it| &it.losses[skipped..]), ahead),
+            _ => write(r, layer, first_slots, [&lines[0].losses[skipped..]], ahead),
+        }
+    }
 }
 
 #[multiversion(targets("x86_64+avx2"))]

@@ -31,9 +31,14 @@ pub(super) struct Upkeep {
 }
 
 impl Upkeep {
-    /// The levels of the last run are likely to serve for this one, unless its first slopes outgrow them.
-    pub fn begin(&mut self) {
-        let age_of_links = if self.has_built { LEAST_AGES[1] } else { u32::MAX };
+    /// The levels of the last run are likely to serve for this one, unless its first slopes outgrow them. Even then a time step gives
+    /// them a try, since it has few sweeps to gain, and its storage keeps them from going far wrong.
+    pub fn begin(&mut self, is_time_step: bool) {
+        let age_of_links = match (self.has_built, is_time_step) {
+            (false, _) => u32::MAX,
+            (true, false) => LEAST_AGES[1],
+            (true, true) => 0,
+        };
         *self = Self { has_built: self.has_built, age_of_links, ..Self::default() };
     }
 
@@ -84,7 +89,7 @@ mod tests {
 
     /// The sweeps after which levels that are always stale are built, in a run whose sweeps leave these parts.
     fn builds(upkeep: &mut Upkeep, parts: &[f64]) -> Vec<usize> {
-        upkeep.begin();
+        upkeep.begin(false);
         let mut left = 1.0_f64;
         let is_built = |&sweep: &usize| {
             if let Some(last) = sweep.checked_sub(1) {
