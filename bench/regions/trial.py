@@ -41,7 +41,7 @@ class Outcome:
 
 def is_beyond_float64(job: dict[str, Any]) -> bool:
     """Whether it came to where its rounding alone exceeds the tolerance. That of heads which have run away does not count."""
-    return bool(job["outer_flows"]) and RTOL < job["rounding_bound"] / job["outer_flows"] < 1e-3
+    return bool(job.get("outer_flows")) and RTOL < job["rounding_bound"] / job["outer_flows"] < 1e-3
 
 
 def check(region: Region, heads: Array, step: int | None = None, before: Array | None = None) -> Check:
