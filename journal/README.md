@@ -41,6 +41,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [frame-instructions.md](frame-instructions.md) | Fixed neighbours, regular squares and explicit vectors, and why its cycle hardly gained |
 | [lean-frames.md](lean-frames.md) | Scanning only the layers that switch, 16-bit levels, the cost of a narrow column, and admission's estimate |
 | [vectors-across-columns.md](vectors-across-columns.md) | Filling the lanes for one or two layers with the same layout, AVX-512, and the extra columns of stretched cells |
+| [unfinished-squares.md](unfinished-squares.md) | Time steps with no cycle: over-relaxing only the squares that hold residual, and why steady ground keeps its cycles |
 | [layered-grids.md](layered-grids.md) | The stencils that came before it, and the weights that it kept |
 | [slow-places.md](slow-places.md) | Why some seeds were slow, and sweeps by residual |
 | [algebraic-multigrid.md](algebraic-multigrid.md) | The cycle for any matrix |

@@ -61,13 +61,13 @@ impl Shores {
             message.clone_into(&mut side.heard);
             side.weigh(followers);
         }
-        if side.amends.is_empty() { frame.import(neighbour, detail) } else { side.amend(frame, neighbour) }
+        if side.amends.is_empty() { frame.import(neighbour, detail) } else { side.amend(frame, neighbour, None) }
     }
 
-    /// Makes the detail that puts the ring where it should be for the frame's present coarse values.
-    pub fn amend(&self, frame: &mut Frame) {
+    /// Makes the detail that puts the ring where it should be for these coarse values, or else for the frame's present ones.
+    pub fn amend(&self, frame: &mut Frame, values: Option<&[f64]>) {
         let sides = self.0.iter().enumerate().filter(|(_, side)| !side.amends.is_empty());
-        sides.for_each(|(neighbour, side)| side.amend(frame, neighbour));
+        sides.for_each(|(neighbour, side)| side.amend(frame, neighbour, values));
     }
 
     /// Of a tile whose cells have the same roles.
@@ -161,9 +161,9 @@ impl Side {
         }
     }
 
-    fn amend(&self, frame: &mut Frame, neighbour: usize) {
+    fn amend(&self, frame: &mut Frame, neighbour: usize, values: Option<&[f64]>) {
         let (detail, theirs) = self.heard.split_at(self.heard.len() - self.ends[0].len());
-        let (mut detail, own) = (detail.to_vec(), frame.coarse_values());
+        let (mut detail, own) = (detail.to_vec(), values.unwrap_or(frame.coarse_values()));
         let news = |end: u32| self.ends[0].get(end as usize).map_or(0.0, |&it| own[it as usize] - theirs[end as usize]);
         for &(k, [first, second]) in &self.amends {
             let Cell { follower, ends, .. } = self.cells[k as usize];

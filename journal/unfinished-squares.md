@@ -1,0 +1,43 @@
+# Relaxing only what a time step leaves unfinished
+
+**The problem.** A daily step of confined Europe cost 2.4 processor µs a cell when no stress had a time, and 1.1 of that was seven sweeps. Each made a whole cycle and a whole scan, and left 0.155 of the residual.
+Yet storage holds nine columns in ten so well that they hardly follow their neighbours. A plain loop in C, with no coarser level, took the same steps in 0.44 µs.
+
+**The rule.** A frame samples how far its columns follow their neighbours. If an error would fall by e in four relaxations or fewer, its sweep makes no cycle. It copies each unfinished square of 16 × 16 columns to the cache,
+over-relaxes it there, and passes what crosses its sides on as its neighbours' residual. A square is *finished* under its part of what the coordinator calls ample. Only squares that have mended ten times that are scanned again.
+A sweep that fails to halve the true residual is followed by cycles. Steady real ground needs 5 to 15 relaxations, and so keeps its cycles, as the province does.
+
+FIGURES
+
+## What each change gained
+
+These are of `simulate --here` on 2.0 million cells in 8 blocks, by `perf` and by counts, on a machine at a load of 35 to 75 on 32 cores.
+
+| Change | By itself |
+| --- | --- |
+| Squares in place of cycles, four digits deep | The cycles and local relaxation, about 570 ns a cell and step, became about 200. Eight scans became about 4.3 |
+| No slack in slopes that change only at a switch | A sweep had gained only a factor of 40, since a spring that conducts under 1/32 of its cell's storage was never given to the frame. With six digits in a sweep, about 2.3 scans |
+| Seven and a half digits in a sweep | With six, the second sweep copied 70% of the squares again for a factor of 20 |
+| The last tally's flows as the gauge, while the stresses stay | No gauging, which took 130 ns, and no first snapshot that misses at a looser tolerance |
+| `‖b‖` found once | 88 ns. Once the flows are known it is only the scale of a divergence |
+| Each cell's own order for the guess | Not measured by itself here. It costs 3 ns and 12 bytes. In a trial in NumPy it left 29% of the cells unfinished, for 96% |
+
+A relaxation of a square costs about 2 ns a cell, and copying it in and out about 20. So a second digit is nearly free, and what counts is how often a square is copied and scanned.
+
+## What failed, and our wrong guesses
+
+| Guess | Result |
+| --- | --- |
+| The same sweep ends a steady solve sooner | Confined Europe took 24 sweeps and 16.4 s with it wherever it gained, for 23.5 and 17.0 s. Its late residual does lie in a dozen squares. But the job waits for the discord, which only the tier above mends. Two digits in a sweep took 29 |
+| Each cell's own over-relaxation belongs in the cycle | Where it would matter there is no longer a cycle, and the province would pay for the arithmetic |
+| A better guess leaves most squares finished | 70 to 100% of them move in every step. A cubic multiplies what the last steps left by about eight |
+| A square that has moved little needs no scan, so most need none | The scan is what finds a switch. By estimate one step in twenty would miss without it |
+| A block that has been finished for four sweeps is wanted for more | A finished sweep takes 5 ns a cell, so two neighbours made a dozen while they waited for a third. Rounds are counted instead, and a block whose sweep changed nothing waits for news |
+| Deep solves serve a water table too | Its slopes are good to about a fortieth, so six digits gained nothing on three: 25 relaxations a square for 15. A sixteenth of the slack gained nothing either |
+| A block's progress can be judged as before | The third sweep of any run asks for local solves, and those brought the cycles back for more than half of a monthly step's sweeps |
+
+## Left undone
+
+- **The levels are still built and kept**, since a share is restricted through them. That is 92 bytes a cell, and the three restrictions of a step take 33 ns though few squares have changed.
+- **Taking heads into a frame and out again** goes column by column, and takes 38 ns a step.
+- **Steady confined ground** is no quicker. Its profile is flat: no function has 5%, and half of its sweeps go on finding which drains run.
