@@ -111,6 +111,34 @@ def test_a_faint_general_head_sets_the_level_of_a_hollow(tmp_path, conductance):
     assert levels == pytest.approx([13] * 3, abs=2e-3)
 
 
+def two_hollows():
+    """Returns a cell of the first too."""
+    at = dict(layer=[1], y=10 * (np.arange(3) + 0.5), x=10 * (np.arange(13) + 0.5))
+    floor = np.tile([0, 0, 0, 20, 0, 0, 0, 0, 30.0, 0, 0, 0, 0], (1, 3, 1))
+    model = xr.Dataset({"bottom": (("layer", "y", "x"), floor)}, at)
+    model = model.assign(top=50.0, k=5.0, convertible=True, upstream_weighting=True, initial_head=8.0)
+    model = model.assign(recharge=xr.where(model.x < 30, 0.03, 0.0), fixed_head=xr.where(model.x < 10, 5.0, np.nan))
+    return model, (model.x == 55) & (model.y == 15)
+
+
+@pytest.mark.parametrize("conductance", [1e-14, 1e-17])
+def test_so_it_does_beside_a_hollow_whose_wells_balance(tmp_path, conductance):
+    model, cell = two_hollows()
+    model = model.assign(general_head=xr.where(cell, 13.0, np.nan), general_head_conductance=conductance)
+    model = wells(model, (1, 9, 1, -4.0), (1, 12, 1, 4.0))
+    levels = [solved(model, tmp_path / str(guess), guess)[1, 5, 0] for guess in (None, 2.0, 18.0)]
+    assert levels == pytest.approx([13] * 3, abs=2e-3)
+
+
+@pytest.mark.parametrize("rain", [1e-12, 1e-14, 1e-16])
+def test_faint_rain_stands_as_high_as_a_faint_drain_needs_to_take_it(tmp_path, rain):
+    model, cell = two_hollows()
+    model = model.assign(recharge=model.recharge + rain * ((model.x > 40) & (model.x < 80)))
+    model = model.assign(drain_elevation=xr.where(cell, 12.0, np.nan), drain_conductance=600 * rain)
+    levels = [solved(model, tmp_path / str(guess), guess)[1, 5, 0] for guess in (None, 2.0, 18.0)]
+    assert levels == pytest.approx([14] * 3, abs=2e-3)
+
+
 def hollow_under_roots(rain):
     at = dict(layer=[1], y=10 * (np.arange(3) + 0.5), x=10 * (np.arange(8) + 0.5))
     model = xr.Dataset({"bottom": (("layer", "y", "x"), np.tile([0, 0, 0, 20, 0, 0, 0, 0.0], (1, 3, 1)))}, at)

@@ -18,6 +18,8 @@ use super::{
 
 /// The residuals of cells in other blocks may add this many times as much to those of the cells in this one.
 const MARGIN: f64 = 100.0;
+/// A drain is faint if the tolerance cannot see it, and it has less than this part of its cell's conductances.
+const FAINT_DRAIN: f64 = 1e-6;
 /// Cells that no water reaches are taken in up to this many metres above the level that the pumped water has or wants.
 const HEADROOM: f64 = 1.0;
 
@@ -42,7 +44,7 @@ pub(super) struct Loose {
     /// For each own point, how far its head is above its bottom or any lower level that it is pumped from, and the size of its residual.
     depths: Vec<f64>,
     residuals: Vec<f64>,
-    /// The own points that are pumped, or have a river or a general head.
+    /// The own points that are pumped, or have a river, a general head or a very faint drain.
     pumped: Vec<u32>,
     /// How many of the floods have begun.
     begun: usize,
@@ -82,9 +84,16 @@ impl Loose {
                 _ => it.law.sill().max(it.beyond),
             };
             this.marks.lower(SPILL, point as u32, outer().map(outlet).fold(UNMARKED, f64::min));
-            // A river or a general head that is too faint to pin its water still sets the level, and only an exact solve shows where.
-            let may_give = |it: &Link| matches!(it.law, Law::Boundary { stage, floor, .. } if floor < stage);
-            this.pumped.extend((cell.is_pumped() || outer().any(may_give)).then_some(point as u32));
+            // A boundary that is too faint to pin its water still sets the level, and only an exact solve shows where.
+            // Any other drain holds loose water at its brink.
+            let faint = (cells.survey.scales.faint / cells.survey.scales.metre).min(FAINT_DRAIN * cell.conductance);
+            let sets_level = |it: &Link| match it.law {
+                Law::Boundary { conductance, stage, floor } => {
+                    floor < stage || 0.0 < conductance && conductance < faint
+                }
+                _ => false,
+            };
+            this.pumped.extend((cell.is_pumped() || outer().any(sets_level)).then_some(point as u32));
             let loss: f64 = links.iter().map(|it| it.law.loss(head, it.beyond)[0]).sum();
             let rounding = f64::EPSILON * cell.conductance * (head.abs() + cells.survey.scales.metre);
             // The exact solve takes a well that so nearly matches its inflow to be balanced. So the difference must not pin it.

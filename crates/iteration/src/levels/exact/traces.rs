@@ -38,9 +38,13 @@ pub(super) fn of(network: &Network, survey: &Survey, part: f64, deepest: f64) ->
 
     let hold = |it: &Edge| if let Law::Boundary { conductance, .. } = it.law { conductance * metre } else { 0.0 };
     let real = bodies.iter().map(|it| it.given).chain(outer().map(hold)).filter(|&it| it > 0.0);
-    let room = (NEAR / 10.0 * real.fold(f64::INFINITY, f64::min)).max(traces.iter().sum());
-    let head = (USUAL * metre).min(room / bodies.iter().map(|it| it.conductance).sum::<f64>());
-    traces.iter_mut().zip(bodies).for_each(|(trace, body)| *trace += head * body.conductance);
+    let room = NEAR / 10.0 * real.fold(f64::INFINITY, f64::min);
     let highest = bodies.iter().map(|it| it.head.abs()).fold(100.0 * metre, f64::max);
-    (head >= 100.0 * EPSILON * highest).then_some(traces)
+    // Flows that cancel in one hollow hide nothing in another, so their traces make room only if there is no other way.
+    let head = [room, traces.iter().sum()]
+        .map(|room: f64| (USUAL * metre).min(room / bodies.iter().map(|it| it.conductance).sum::<f64>()))
+        .into_iter()
+        .find(|&head| head >= 100.0 * EPSILON * highest)?;
+    traces.iter_mut().zip(bodies).for_each(|(trace, body)| *trace += head * body.conductance);
+    Some(traces)
 }
