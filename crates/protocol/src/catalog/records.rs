@@ -289,7 +289,7 @@ pub struct JobRecord {
     /// Any free levels of its result were confirmed by a survey of that very vector. Up to format 11 none were.
     #[serde(default)]
     pub confirms_levels: bool,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default)]
     pub statistics: Option<Box<Statistics>>,
 }
 
