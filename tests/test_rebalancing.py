@@ -332,7 +332,7 @@ def test_a_simulation_under_way_leaves_a_lost_site_by_itself_from_its_last_heads
 @pytest.mark.xfail(strict=True, raises=TimeoutError, reason="J91: its sums have no spares")
 def test_a_simulation_with_statistics_leaves_a_lost_site(tmp_path):
     with Sites(tmp_path, "--sites=3", "--workers=6") as cluster:
-        _, steps = in_an_endless_step(cluster, tmp_path, "--statistics", "all")
+        _, steps = in_an_endless_step(cluster, tmp_path, "--statistics", "all", "--keep-every", 1)
         cluster.await_spares(steps)
         cluster.destroy(cluster.at(2))
         wait_until(lambda: any(site["absent"] for site in cluster.run("workers").json()["sites"]), "its absence")

@@ -5,7 +5,7 @@ import pandas as pd
 import pytest
 import xarray as xr
 
-from freewheel import BadInput, layered
+from freewheel import BadInput, Error, layered
 from lab import Cluster, Fleet, Lab, wait_until
 from support import freewheel
 from test_exports import opened
@@ -83,6 +83,24 @@ def test_a_store_of_statistics_grows_in_the_middle_of_an_interval(connected, tmp
     layered.save(model[["recharge"]].isel(time=slice(25, None)), store, append_dim="time")
     layered.simulate(store, connected, statistics="month", out=out, discard=True)
     check(opened(out), expected(model, layered.solve(model)["head"], months_of(model)))
+
+
+def test_times_that_are_mended_after_a_failure_may_move_the_ends_of_intervals(connected, tmp_path):
+    def certified():
+        return next(it["certified"] for it in connected.simulations() if it["name"] == "hillside-mended")
+
+    first = pd.date_range("2023-12-21", periods=50)
+    model = hillside(first[:30].append(pd.date_range("2024-01-21", periods=20, freq="2D")))
+    spoilt = model.assign(recharge=model.recharge.where(np.arange(50) != 30)).assign_coords(time=first)
+    layered.save(spoilt, store := tmp_path / "hillside-mended.zarr")
+    with pytest.raises(Error, match="recharge"):
+        layered.simulate(store, connected, statistics="month")
+    before = certified()
+    layered.save(model, store, mode="w")
+    layered.simulate(store, connected, statistics="month", out=(out := tmp_path / "monthly.zarr"))
+    assert len(before) == 30 and certified()[:30] == before
+    check(opened(out), expected(model, layered.solve(model)["head"], months_of(model)))
+    assert len(layered.simulate(store, connected, statistics="year")) == 2, "it can start over, too"
 
 
 def test_what_has_no_statistics_or_would_lose_them_is_refused(connected, tmp_path):

@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use freewheel_layered::{Aquifer, Departure, Intake, Reading, Stored, Stresses, Window};
+use freewheel_layered::{Aquifer, Departure, Intake, Reading, Stored, Stresses, Window, results::Timetable};
 use freewheel_model::{
     BlockId, Forcing, Layout, Origin,
     groundwater::{IslandMark, LoosePiece},
@@ -139,14 +139,19 @@ pub fn origin(layout: &Layout) -> Result<&Origin> {
         .ok_or(Error::invalid("this model was not loaded from Zarr, so it has no coordinates and no kinds of boundary"))
 }
 
-/// Of a transient model as it was first loaded.
-/// The times that a model was loaded with.
-pub async fn loaded_times(layout: &Layout) -> Result<freewheel_layered::results::Timetable> {
-    let times = reopen_grid(origin(layout)?).await?.timetable();
-    let times = layout.legend.times.and_then(|digest| times.vouched_for(digest));
-    times.ok_or_else(|| Error::conflict("the store's times are not on record; load it again under another name"))
+/// The times that a model was loaded with. If later ones have been mended, those that its `store` was surveyed with.
+pub async fn recorded_times(layout: Arc<Layout>, store: Option<&Origin>) -> Result<Timetable> {
+    let layout = super::grown(layout, store);
+    let origin = origin(&layout)?.clone();
+    let times = reopen_grid(&origin).await?.timetable();
+    match layout.legend.times.and_then(|digest| times.vouched_for(digest)) {
+        Some(times) => Ok(times),
+        None if store.is_some() => blocking(move || Ok(Aquifer::reopen(&origin)?.timetable())).await,
+        None => Err(Error::conflict("the store's times are not on record; load it again under another name")),
+    }
 }
 
+/// Of a transient model as it was first loaded.
 pub async fn count_steps(layout: &Layout) -> Result<usize> {
     let origin = origin(layout)?;
     let steps = if origin.step == Some(0) { reopen_grid(origin).await?.steps() } else { 0 };

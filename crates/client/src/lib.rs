@@ -63,7 +63,7 @@ use std::{
 };
 
 pub use access::Access;
-pub use assembly::{Assembly, count_steps, loaded_times, origin};
+pub use assembly::{Assembly, count_steps, origin, recorded_times};
 use axum::http::Method;
 pub use batch::Heard;
 use call::Call;

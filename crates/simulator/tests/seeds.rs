@@ -122,6 +122,7 @@ fn and_so_do_simulations_whose_steps_the_workers_take_by_themselves() {
     let having = [
         "steps that repeat a forcing",
         "steps certified and never stored",
+        "steps certified after workers were recalled from a march",
         "statistics checked",
         "transient runs taken up again",
         "chains lengthened",

@@ -92,7 +92,10 @@ async fn start(
     let earlier = old.and_then(|old| Some((old, Simulation::of(old, &model).ok()?.plan)));
     let only_way_on = earlier.as_ref().and_then(|(old, its)| only_way_on(old, its));
     let same = earlier.filter(|(old, its)| {
-        old.spec.length as usize <= steps && plan.without_pace().continues(&its.without_pace(), old.spec.length)
+        // The times of unsolved steps may be mended, and with them the steps that end an interval.
+        let may_be_mended = plan.statistics.is_some() && old.state != SeriesState::Running;
+        let settled = if may_be_mended { old.certified().count() as u32 } else { old.spec.length };
+        old.spec.length as usize <= steps && plan.without_pace().continues(&its.without_pace(), settled)
     });
     let has_same_pace = same.as_ref().is_some_and(|(old, its)| plan.continues(its, old.spec.length));
     let first_dropped = same.as_ref().and_then(|(old, its)| {

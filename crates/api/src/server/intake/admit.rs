@@ -11,7 +11,7 @@ use freewheel_protocol::{
 use super::Intake;
 use crate::{
     Error, Result,
-    client::{MadeRhs, loaded_times},
+    client::{MadeRhs, recorded_times},
     json::{Changed, Job, JobRequest, Model},
     server::{gateway::ask, simulations::weight_of},
 };
@@ -103,7 +103,7 @@ impl Intake {
         let weight = match submission.statistics.zip(request.time_step) {
             Some((by, step)) => Some(match made.and_then(|it| it.timetable.as_ref()) {
                 Some(times) => weight_of(times, step, by)?,
-                None => weight_of(&loaded_times(&layout).await?, step, by)?,
+                None => weight_of(&recorded_times(layout.clone(), submission.grown.as_deref()).await?, step, by)?,
             }),
             None => None,
         };
