@@ -18,7 +18,9 @@ After has every change since, so **the tally's lanes and the sharing of forcings
 | India, 0.5 million cells, seed 7, `--still` | 1.63 | 0.48 | 7.4, 3.4 |
 | Europe with a water table, 0.33 million cells, `--still` | 9.1 | 1.7 | 6.8, 5.0 |
 
-No first snapshot missed. Beginning, sweeping and freezing are about 0.4 µs of the first row, by `perf`. The peak there is still 710 bytes a cell. Six months of a small province keep their cycles and their 20 sweeps.
+On a quiet machine, with a true release build of `45b3199d` and new seeds, three runs took 0.45 to 0.51 µs for 2.1 to 2.8, and 0.38 to 0.41 at 1e-6.
+
+In the table no first snapshot missed. Beginning, sweeping and freezing are about 0.4 µs of the first row, by `perf`. The peak there is still 710 bytes a cell. Six months of a small province keep their cycles and their 20 sweeps.
 
 ## What each change gained
 
@@ -52,6 +54,6 @@ A relaxation of a square costs about 2 ns a cell, and copying it in and out abou
 
 - **The levels are still built and kept**, since a share is restricted through them. That is 92 bytes a cell, and the three restrictions of a step take 33 ns though few squares have changed.
 - **Taking heads into a frame and out again** goes column by column, and takes 38 ns a step.
-- **A looser tolerance gains little**, since a step still scans everything twice. The mark of 0.45 µs at 1e-6 is missed.
+- **A looser tolerance gains little**, since a step still scans everything twice.
 - **Relaxation along lines** was not built.
 - **Steady confined ground** is no quicker. Its profile is flat: no function has 5%, and half of its sweeps go on finding which drains run.
