@@ -135,6 +135,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [nights.md](nights.md) | Another night's recharge and wells, without the aquifer |
 | [national-models.md](national-models.md) | Systems of boundaries, screens, dates and degrees, and what `import` takes |
 | [routes.md](routes.md) | Why two routes were slower than MODFLOW, and what still is |
+| [stress-periods.md](stress-periods.md) | Periods, steps that repeat, boundaries relisted from the stored tile, and what a load waited for |
 | [variations.md](variations.md) | Other boundaries and properties as a job's forcing, and what members observe |
 | [stored-tiles.md](stored-tiles.md) | Storing the aquifer and not its rows, with its forcing apart |
 | [packed-tiles.md](packed-tiles.md) | Nothing for absent cells, float32 where it is exact, and what else real ground held |

@@ -74,5 +74,5 @@ Both still go through etcd, so a batch keeps 10 million values as before. Keepin
 ## Not done
 
 - A night or a step that changes only boundaries still reads and assembles its whole window. The tile has nearly all that is needed to list its boundaries anew. It lacks the
-  support and the initial head of a cell that loses its general head, so the assembly would have to stay for those.
+  support and the initial head of a cell that loses its general head, so the assembly would have to stay for those. [That has since been built](stress-periods.md#relisting).
 - Admission does not count a variation's memory, which for other conductivities is a second set of faces and their stored difference.
