@@ -3,7 +3,7 @@
 **The problem.** With a water table, a night of Europe took 15 to 18 µs of processor time a cell, for a mark of 10, and the next night three quarters of that.
 
 **The outcome.** The iteration of a cold night takes about three quarters of its time, and that of the next night about 0.6 of its own. The next night is now 0.55 to 0.75 of a cold one.
-**The whole command gained far less, and the marks for time and memory are missed.** The province is unchanged.
+**But the whole command at nine million cells on 24 cores gained nothing, and takes more memory. The marks for both are missed.** The province is unchanged.
 
 **How it was measured.** A driver ran the real units in lockstep, with the thread's own clock round each phase. The models have 1 or 2 million cells, in blocks of half a million.
 The build was incremental, and the machine had two or three times as many busy threads as cores. Times scatter by a seventh, and any small change moves a count of sweeps by one.
@@ -68,11 +68,23 @@ Only the border's points need that move. The estimate was ten times the block's 
 | India in May, seed 31, 1 million cells in 3 blocks | 13.6; 25 | 11.9; 29 |
 | The province of side 820 in 6 blocks, in seconds | 8.0; 21 | 8.0; 21 |
 
-An incremental build leaves about an eighth of its time in functions that a release inlines, and its protocol is optimised less. So these understate the gain, by how much we did not measure.
-The new build has the cures for borders too. On seed 21 it peaked at about 590 bytes a cell, for 495. That memory is taken during the later sweeps, and we did not trace it.
+The new build has the cures for borders too. We took the small gain for the fault of an incremental build. **That was wrong.** These are two true releases on a quiet machine of 24 cores, in three runs each:
+
+| 9 million cells: processor µs a cell; sweeps; peak bytes a cell | Before | `45b3199d`, which lacks the change to strays |
+| --- | --- | --- |
+| Europe, seed 27011331 | 18 to 21; 38 to 45; 590 | **19.5 to 23.5; 42 to 47; 780** |
+| Europe in August, seed 27011332 | 18 to 22.5; 36 to 43; 580 | **22.5 to 23.8; 44; 800** |
+
+India peaks at 450 bytes, for 400. The memory is taken during the later sweeps. A build with only the first five changes above had no more than before, on seed 21.
+A monthly step with a water table fell from 5.7 to 6.2 µs to 2.2 or 2.3, with the other work on time steps.
+
+**Why the driver misled us.** Its blocks made 22 sweeps, and those of that job make twice as many. We profiled one run of the first model with all changes, on 24 threads that shared 3 cores. It took 18 µs and 39 sweeps in 48 blocks.
+From its 9th sweep to its 23rd the estimate stood between 0.007 and 1.3, and then fell eight digits in 16. Local solves with their choice took over a quarter, and searching for joint solves about 0.5 µs.
+So the cost is now the number of sweeps before the ponds settle, which models of two or four blocks do not show. Time a change on the whole job first.
 
 ## Left undone
 
+- Every block goes on sweeping while those ponds settle. Whether each needs to, we did not find.
 - By a rough count the scan takes 150 instructions a cell. Its lists gather and scatter two records for each, and an absent cover is still unpacked and filled.
 - Strays are solved one at a time, for 400 ns each.
 - Levels are still built whole, and no memory was saved.
