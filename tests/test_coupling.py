@@ -251,6 +251,19 @@ def test_a_window_is_all_that_is_exchanged(couple):
     np.testing.assert_allclose(aquifer.get_value("flow_by_well"), [np.nan, -800])
 
 
+def test_a_solve_is_not_true_while_an_observation_outside_the_window_moves(couple):
+    model = xr.Dataset(coords={"layer": [1], "y": np.arange(50, 1000, 100), "x": np.arange(50, 6000, 100), "time": [1]})
+    model = model.assign(top=10.0, bottom=-10.0, k=5.0, initial_head=5.0, specific_storage=1e-3)
+    model = model.assign(well_layer=1, well_x=("well", [5550.0]), well_y=450.0, well_rate=("well", [-100.0]))
+    model = model.assign(observation_x=("observation", [5550.0]), observation_y=450.0, observation_layer=1)
+    aquifer = couple(model, x=(0, 1500))
+    aquifer.prepare_time_step()
+    aquifer.prepare_solve()
+    while not aquifer.solve():
+        aquifer.set_value("well_rate", -300 * (aquifer.get_value("observation_head") - 3))
+    assert aquifer.get_value("well_rate") == pytest.approx(-300 * (aquifer.get_value("observation_head") - 3), abs=0.1)
+
+
 def settle(aquifer, rain, meanwhile=lambda: None):
     """One step under a soil whose roots take more from a high water table. Returns the recharge of each solve."""
     level, recharge, given = aquifer.get_value_ptr("water_table"), aquifer.get_value_ptr("recharge"), []

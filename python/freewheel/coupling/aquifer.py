@@ -142,8 +142,8 @@ class Aquifer(Exchange):
         """Solves the step from the accepted heads before it, with the values that are set now, and certifies that.
 
         Returns:
-            Whether no head in the window has moved by more than `closure` since the last call in this step. So the first
-            is false. If no input has changed since the last, it is true at no cost.
+            Whether no head in the window or at an observation has moved by more than `closure` since the last call in this
+            step. So the first is false. If no input has changed since the last, it is true at no cost.
         """
         self._expect("solve", SOLVING, component=component_id)
         moved = self._session.solve()

@@ -13,7 +13,7 @@ from ..errors import BadInput
 from ..records import Job, Vector
 from .inputs import Input, Mask
 from .pipe import Pipe
-from .variables import OF_THE_GRID, WELLS, Variable, Variables
+from .variables import OBSERVATIONS, OF_THE_GRID, WELLS, Variable, Variables
 
 STARTING = ("head", "dry", "water_table")
 
@@ -146,9 +146,12 @@ class Session:
         job = self._solved()
         if job is self.trial:
             return 0.0
-        outputs, moved = self._read(job, ["head", *self._pointers]), np.inf
+        # Observations are exchanged outside the window too.
+        heads = ["head", "observation_head"] if self.variables.size(OBSERVATIONS) else ["head"]
+        outputs, moved = self._read(job, [*heads, *self._pointers]), np.inf
         if self.trial:
-            moved = np.fmax.reduce(abs(outputs["head"] - self.values(self.variables["head"])), initial=0.0)
+            moves = [abs(outputs[name] - self.values(self.variables[name])) for name in heads]
+            moved = np.fmax.reduce(np.concatenate(moves), initial=0.0)
         self.trial, self.is_solved = job, True
         self._show(outputs)
         self._keep()
