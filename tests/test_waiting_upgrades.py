@@ -1,6 +1,7 @@
 """Workers of this build on a cluster of an earlier format wait for the rest. bench/consortium has the earlier build itself."""
 
 import json
+import shutil
 
 import pytest
 
@@ -78,3 +79,14 @@ def test_a_machine_that_missed_the_upgrade_cannot_repeat_it_on_an_old_copy_of_et
     assert cluster.run("upgrade", "--finalize", "--accept-loss").json()["stored_format"] > 7
     wait_until(lambda: "is ready at" in cluster.log("worker1"), "the worker to go on")
     assert cluster.run("status", cluster.job).json()["id"] == cluster.job
+
+
+def test_an_emptied_disk_does_not_vouch_for_an_upgrade(cluster):
+    shutil.rmtree(cluster.data("worker0"))
+    for name in cluster.workers:
+        start_waiting(cluster, name)
+    assert "worker0" in cluster.run("upgrade", "--finalize").json(2)["error"]["message"]
+    assert cluster.run("upgrade").json()["stored_format"] == 7
+
+    assert cluster.run("upgrade", "--finalize", "--accept-loss").json()["stored_format"] > 7
+    wait_until(lambda: "is ready at" in cluster.log("worker1"), "the worker to go on")

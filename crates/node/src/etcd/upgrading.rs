@@ -26,6 +26,7 @@ use crate::{
     Error, Result,
     error::Context,
     format::{self, FIRST_FORMAT_WITH_VOTERS, FORMAT},
+    storage::Folder,
 };
 
 const NOTES: &str = "upgrade/";
@@ -38,6 +39,9 @@ struct Note {
     writer: Registration,
     /// The writer, and those that it succeeds.
     workers: Vec<WorkerId>,
+    /// Its disk would know of an earlier upgrade. One that has been emptied does not.
+    #[serde(default)]
+    remembers: bool,
 }
 
 /// How far an upgrade to this build has come.
@@ -53,9 +57,9 @@ pub struct Upgrade {
     identity: (Identity, u64),
     #[serde(skip)]
     roster: Vec<Registration>,
-    /// By their own ids, and by those that they succeed.
+    /// By their own ids, and by those that they succeed, each with whether it remembers.
     #[serde(skip)]
-    waiting_workers: BTreeMap<WorkerId, Registration>,
+    waiting_workers: BTreeMap<WorkerId, (Registration, bool)>,
     #[serde(skip)]
     version: u64,
 }
@@ -71,13 +75,13 @@ impl Upgrade {
         let (mut waiting, mut older) = (BTreeSet::new(), BTreeMap::from_iter(roster(entries).map(|it| (it.1.id, it))));
         let mut waiting_workers = BTreeMap::new();
         for entry in entries.iter().filter(|entry| entry.key.starts_with(NOTES)) {
-            let Ok(Note { writer, workers }) = serde_json::from_slice(&entry.value) else { continue };
+            let Ok(Note { writer, workers, remembers }) = serde_json::from_slice(&entry.value) else { continue };
             // One that drained as it was stopped is not on the roster.
             for worker in workers {
                 if older.get(&worker).is_none_or(|(revision, _)| *revision < entry.revision) {
                     older.remove(&worker);
                     waiting.insert(writer.machine.clone());
-                    waiting_workers.insert(worker, writer.clone());
+                    waiting_workers.insert(worker, (writer.clone(), remembers));
                 }
             }
         }
@@ -89,16 +93,22 @@ impl Upgrade {
     }
 
     fn first_voters(&self, accepts_loss: bool) -> Result<Voters> {
-        let voters = Voters::first_among(self.waiting_workers.values());
-        match voters.clone().after_an_upgrade(&self.roster, |id| self.waiting_workers.get(&id), self.version) {
+        let voters = Voters::first_among(self.waiting_workers.values().map(|it| &it.0));
+        let remembering = |id| self.waiting_workers.get(&id).filter(|it| it.1).map(|it| &it.0);
+        match voters.clone().after_an_upgrade(&self.roster, remembering, self.version) {
             Ok(voters) => Ok(voters),
             Err(_) if accepts_loss => Ok(voters),
             Err(missing) => Err(Error::Invalid(format!(
                 "too few machines wait with this build to show that etcd is not an old copy, so nothing was changed. \
-                 Start more of these with it: {}. If they are gone for good, add --accept-loss",
+                 Start more of these with it, and with the disks that they had: {}. If those are gone for good, run \
+                 `freewheel upgrade --finalize --accept-loss`",
                 missing.join(", ")
             ))),
         }
+    }
+
+    fn needs_no_operator(&self) -> bool {
+        self.older.is_empty() && (self.stored_format >= FIRST_FORMAT_WITH_VOTERS || self.first_voters(false).is_ok())
     }
 
     pub fn is_done(&self) -> bool {
@@ -113,6 +123,9 @@ impl Upgrade {
     }
 
     fn reason_to_wait(&self) -> String {
+        if let (true, Err(doubt)) = (self.older.is_empty(), self.first_voters(false)) {
+            return format!("this worker waits, since {doubt}");
+        }
         format!(
             "this worker waits, and has stored nothing: its build has format {FORMAT}, and the cluster {}. That rises once \
              every machine has been started with this build, and at the last count these had not: {}. Upgrade them, or start \
@@ -160,16 +173,17 @@ impl Records {
     pub(crate) async fn await_upgrade(
         &self,
         worker: &Registration,
-        lineage: &Lineage,
+        folder: &Folder,
         succeeds: impl Fn(Vec<Registration>) -> Vec<WorkerId>,
     ) -> Result<()> {
+        let lineage = folder.lineage()?;
         // One that knows better must not count for an etcd that was put back, on which the first voters would be named.
         if self.read(&[keys::LINEAGE]).await.is_ok_and(|store| lineage.is_ahead_of(&store, None)) {
             return Err(Error::StoreRolledBack);
         }
         let mut waiting = None;
         loop {
-            let upgrade = match self.take_place(worker, &succeeds).await {
+            let upgrade = match self.take_place(worker, folder.predates_voters(), &succeeds).await {
                 Ok(upgrade) if upgrade.is_done() => return Ok(()),
                 Err(error @ Error::StoreUnreadable(_)) => return Err(error),
                 // Joining again meets the same, and knows what to do about it.
@@ -187,7 +201,7 @@ impl Records {
             };
             while Instant::now() < next_count {
                 sleep(LOOK_INTERVAL).await;
-                if upgrade.older.is_empty() || self.attempt(&look).await.is_ok_and(|outcome| !outcome.held) {
+                if upgrade.needs_no_operator() || self.attempt(&look).await.is_ok_and(|outcome| !outcome.held) {
                     return Ok(());
                 }
             }
@@ -198,23 +212,24 @@ impl Records {
     async fn take_place(
         &self,
         worker: &Registration,
+        remembers: bool,
         succeeds: &impl Fn(Vec<Registration>) -> Vec<WorkerId>,
     ) -> Result<Upgrade> {
         let mut entries = self.read_notes().await?;
         let workers = [vec![worker.id], succeeds(roster(&entries).map(|(_, worker)| worker).collect())].concat();
         let (key, value) = (
             format!("{NOTES}{FORMAT}/{}", worker.id),
-            bytes::Bytes::from(serde_json::json!(Note { writer: worker.clone(), workers }).to_string()),
+            bytes::Bytes::from(serde_json::json!(Note { writer: worker.clone(), workers, remembers }).to_string()),
         );
         entries.push(Entry { key: key.clone(), value: value.clone(), revision: u64::MAX });
         let mut upgrade = Upgrade::of(&entries)?;
-        if !upgrade.older.is_empty() {
+        if !upgrade.needs_no_operator() {
             let (guard, writes) = (Some((identity::KEY.into(), upgrade.identity.1)), vec![(key, Some(value))]);
             let noted = self.attempt(&Transaction { guard, writes, ..Default::default() }).await;
             noted.trying_to("write to etcd")?;
             upgrade = self.upgrade().await?;
         }
-        if upgrade.is_done() || !upgrade.older.is_empty() {
+        if upgrade.is_done() || !upgrade.needs_no_operator() {
             return Ok(upgrade);
         }
         tracing::info!("every machine has this build, so the format rises from {} to {FORMAT}", upgrade.stored_format);

@@ -194,7 +194,7 @@ async fn open_services(options: NodeOptions, carriers: Carriers) -> Result<Opene
             }
             Ok(joined) if joined.has_earlier_format() => {
                 let succeeds = |roster| Inheritance::foreseen(&folder, id, &options, roster);
-                Records::new(&credentials, &etcd, &prefix).await_upgrade(&worker, &folder.lineage()?, succeeds).await?;
+                Records::new(&credentials, &etcd, &prefix).await_upgrade(&worker, &folder, succeeds).await?;
             }
             joined => break Arc::new(joined?),
         }

@@ -255,6 +255,11 @@ impl Folder {
         Label::new(FORMAT, self.authority, store, Some(&self.site)).of_folder(Some(self.id))
     }
 
+    /// Whether it is from before there were voters, and has never lost its lineage since.
+    pub fn predates_voters(&self) -> bool {
+        self.voter_ids().contains(&voter_id_from(self.id))
+    }
+
     pub fn voter_ids(&self) -> Vec<VoterId> {
         self.voter_ids.lock().unwrap().clone()
     }
