@@ -58,7 +58,11 @@ In simulated time the 16 take a mean of 50 ticks, and one has not ended at 90. W
 The softening of points that creep is gone: the held-back cuts take 31.6 rounds with it, momentum and inertia, and 31.2 without all three. Momentum stays, since where no body is joined N126 takes 71 rounds without it, for 50.
 Inertia did nothing for any window either. It stays until a night at full size has shown that no block's interior needs it.
 
-On 16 ordinary windows in blocks of 128 by 128 columns, joint solves gain 3% of the rounds for a quarter more processor time. That cost goes with the length of the borders, and was not measured in blocks of the usual 800 by 800.
+On 16 ordinary windows in blocks of 128 by 128 columns, joint solves gain 3% of the rounds for a quarter more processor time. In blocks of 170,000 cells they took a drought of 2 million from 35 rounds to 25, and from 16 µs a cell to 14. On its widest plain, at finer cells, 36 became 32, but 16 µs became 19.
+**A whole night of 9 million cells gained nothing**, and peaked at 780 to 800 bytes a cell on 24 threads, for 590. Blocks of the usual 800 by 800 were not measured.
+
+On that plain with eight threads, joint solves held 270 MB of a heap of 840. Each thread kept room for the largest body, and a search took about 550 bytes for each cell that it had fetched.
+Now a thread gives up a room that has outgrown a part, and a cell takes under half as much: the heap peaks at 700 MB, of which searches still have 136. The night of 9 million was not run again.
 A column is about 150 bytes once, and a core's heads are 8 bytes a cell at each sweep.
 
 ## Left undone

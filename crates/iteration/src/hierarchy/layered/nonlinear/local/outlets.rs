@@ -35,13 +35,14 @@ pub(super) struct Outlets {
 }
 
 /// One record, with its fields in their order.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Term {
     Leak([f64; 1]),
     Boundary([f64; 3]),
     Ramp([f64; 3]),
     Support([f64; 2]),
-    FixedFace([f64; 7]),
+    /// Rare, and it would double the size of every term.
+    FixedFace(Box<[f64; 7]>),
     Well([f64; 1]),
     Store([f64; 3]),
 }
@@ -181,12 +182,12 @@ impl Outlets {
     }
 
     /// A row's `b` and its records.
-    pub fn terms(&self, row: usize) -> (f64, Vec<Term>) {
+    pub fn terms(&self, row: usize) -> (f64, Box<[Term]>) {
         let terms = (self.leaks.of(row).map(Term::Leak))
             .chain(self.boundaries.of(row).map(Term::Boundary))
             .chain(self.ramps.of(row).map(Term::Ramp))
             .chain(self.supports.of(row).map(Term::Support))
-            .chain(self.fixed_faces.of(row).map(Term::FixedFace))
+            .chain(self.fixed_faces.of(row).map(|it| Term::FixedFace(it.into())))
             .chain(self.wells.of(row).map(Term::Well))
             .chain(self.stores.of(row).map(Term::Store));
         (self.b[row], terms.collect())
@@ -197,13 +198,13 @@ impl Outlets {
         let mut all = Self { b: vec![0.0; rows], is_upstream, ..Self::default() };
         for (row, (b, terms)) in (1..).zip(solved) {
             all.b[row as usize] = b;
-            for &term in terms {
-                match term {
+            for term in terms {
+                match *term {
                     Term::Leak(fields) => all.leaks.push(row, rows, fields),
                     Term::Boundary(fields) => all.boundaries.push(row, rows, fields),
                     Term::Ramp(fields) => all.ramps.push(row, rows, fields),
                     Term::Support(fields) => all.supports.push(row, rows, fields),
-                    Term::FixedFace(fields) => all.fixed_faces.push(row, rows, fields),
+                    Term::FixedFace(ref fields) => all.fixed_faces.push(row, rows, **fields),
                     Term::Well(fields) => all.wells.push(row, rows, fields),
                     Term::Store(fields) => all.stores.push(row, rows, fields),
                 }

@@ -23,7 +23,7 @@ use search::{Found, Search, places_in};
 use stacks::Stack;
 use watch::Watch;
 
-use super::{ROOM, System, leap};
+use super::{System, in_room, leap};
 use crate::{
     Channel, Payload,
     channels::{COLUMNS, CORE, RIM, RIM_WANTED, SQUARES_WANTED},
@@ -180,7 +180,7 @@ impl Joints {
         // Those that are stuck get what the others leave.
         bodies.sort_by_key(|body| body.patience);
         for body in bodies {
-            ROOM.with_borrow_mut(|newton| body.solve(newton, x, span, negligible, &mut budget));
+            in_room(|newton| body.solve(newton, x, span, negligible, &mut budget));
         }
         let own = self.bodies.iter().flat_map(Body::core).flat_map(|(place, _)| system.slots_at(place));
         let mut held = Vec::from_iter(own.chain(self.sides.iter().flat_map(|side| &side.held).copied()));
@@ -198,7 +198,7 @@ impl Joints {
             return;
         }
         let Some(watch) = &mut self.watch else {
-            let new = ROOM.with_borrow_mut(|room| Watch::new(system, &self.neighbours, x, &mut room.flows.excerpt));
+            let new = in_room(|room| Watch::new(system, &self.neighbours, x, &mut room.flows.excerpt));
             return self.watch = Some(new);
         };
         self.residual = residual_squared.sqrt();
@@ -237,7 +237,7 @@ impl Joints {
     }
 
     fn advance(&mut self, mut search: Search, system: &System, x: &[f64]) {
-        match ROOM.with_borrow_mut(|room| search.advance(system, x, &self.neighbours, &mut room.flows)) {
+        match in_room(|room| search.advance(system, x, &self.neighbours, &mut room.flows)) {
             Found::Waiting => self.searches.push(search),
             Found::Nothing => self.too_wide = (search.reached, LEAST_AGE),
             Found::Body(_) if self.is_a_seniors(system, search.seed) => {}
@@ -264,7 +264,7 @@ impl Joints {
             let is_lacking =
                 |&it: &Place| system.shape.owns(it) && (theirs.index(it).is_none() || theirs.is_on_ring(it));
             let places = places_in(squares.iter().copied()).into_iter().filter(is_lacking);
-            let stacks = ROOM.with_borrow_mut(|room| Stack::copy(system, x, places, &mut room.flows.excerpt));
+            let stacks = in_room(|room| Stack::copy(system, x, places, &mut room.flows.excerpt));
             said.push((COLUMNS, Payload::encoded(&Columns { squares, stacks })));
         }
         let rim = self.bodies.iter().flat_map(Body::rim).copied();

@@ -24,10 +24,10 @@ struct Cell {
     head: f64,
     conductances: [f64; 3],
     /// Upstream weighting needs neither.
-    halves_and_walls: Option<[[f64; 2]; 2]>,
+    halves_and_walls: Option<Box<[[f64; 2]; 2]>>,
     extent: [f64; 2],
     b: f64,
-    terms: Vec<Term>,
+    terms: Box<[Term]>,
 }
 
 /// To the north, the west, the east and the south.
@@ -83,7 +83,7 @@ impl Stack {
             halves_and_walls: None,
             extent: [f64::NEG_INFINITY, 1.0],
             b: 0.0,
-            terms: Vec::new(),
+            terms: Box::default(),
         };
         nobody.add_to(excerpt, [NOBODY; 4], &mut heads);
         for (number, stack) in (1..).zip(&stacks) {
@@ -112,7 +112,7 @@ impl Cell {
         Self {
             head: x[excerpt.slots[row] as usize],
             conductances: excerpt.conductances.each_ref().map(|it| it[row]),
-            halves_and_walls: (!excerpt.is_upstream).then(|| [&excerpt.halves, &excerpt.walls].map(of_axes)),
+            halves_and_walls: (!excerpt.is_upstream).then(|| [&excerpt.halves, &excerpt.walls].map(of_axes).into()),
             extent: [excerpt.bottoms[row], excerpt.thicknesses[row]],
             b,
             terms,
@@ -120,7 +120,7 @@ impl Cell {
     }
 
     fn add_to(&self, excerpt: &mut Excerpt, beside: [u32; 4], heads: &mut Vec<f64>) {
-        let [halves, walls] = self.halves_and_walls.unwrap_or([[1.0; 2], [0.0; 2]]);
+        let [halves, walls] = self.halves_and_walls.as_deref().copied().unwrap_or([[1.0; 2], [0.0; 2]]);
         for axis in 0..2 {
             excerpt.conductances[axis].push(if beside[2 + axis] == NOBODY { 0.0 } else { self.conductances[axis] });
             excerpt.halves[axis].push(halves[axis]);
