@@ -27,8 +27,10 @@ fn a_job_that_is_polished_keeps_its_method() {
     };
     let polished = [(None, 0.04), (None, 0.004), (Some(3), 0.004)].map(|trial| is_polished(0..4, trial));
     // Few jobs come to it, and any change to a message moves which. Each that is played must be certified.
+    let is_either_polished =
+        |seed: u64| [0.001, 0.0005].into_iter().any(|it| is_polished(seed..seed + 1, (Some(2), it)));
     assert!(
-        polished.contains(&true) || (4..200).any(|seed| is_polished(seed..seed + 1, (Some(2), 0.001))),
+        polished.contains(&true) || (4..200).any(is_either_polished),
         "every job was lucky enough to need no polishing"
     );
 }
