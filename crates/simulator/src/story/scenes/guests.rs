@@ -88,13 +88,13 @@ fn cut_the_power_of_half(moments: &[f64]) {
 
 #[test]
 fn a_power_cut_of_half_the_guests_at_most_doubles_a_job() {
-    cut_the_power_of_half(&[0.2, 0.5]);
+    cut_the_power_of_half(&[0.2, 0.5, 0.8]);
 }
 
 #[test] // N430
 #[should_panic(expected = "more than doubled")]
 fn and_so_does_one_near_the_end_of_a_job_without_a_checkpoint() {
-    cut_the_power_of_half(&[0.8]);
+    cut_the_power_of_half(&[0.9]);
 }
 
 #[test]
