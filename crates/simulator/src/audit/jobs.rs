@@ -58,14 +58,16 @@ impl Auditor {
         }
         let model = self.catalog.models.get(&job.model);
         let model = model.ok_or_else(|| Promise::Durable.broken(format!("job {} has no model", job.id)))?;
-        // A step that repeats a forcing is owed no new receipts for it.
-        if job.is_time_step() && self.history.values().any(|history| history[0].1.rhs == job.rhs) {
+        // A step that repeats a forcing rests on the receipts of the first step that had it.
+        let has_it = |first: &&JobRecord| job.is_time_step() && first.rhs == job.rhs;
+        let first = self.history.values().map(|history| &history[0].1).find(has_it).map(|it| self.orders[&it.key].1);
+        let (asked_at, rows) = (first.unwrap_or(asked_at), model.rows);
+        if first.is_some() {
             self.count("steps that repeat a forcing");
-            return Ok(());
         }
         let is_uploaded = matches!(self.orders[&job.key].0.guess, Source::File(_));
         let mut datasets =
-            [model.rows, job.rhs].into_iter().chain(job.guess.filter(|_| is_uploaded && !job.state.has_ended()));
+            [rows, job.rhs].into_iter().chain(job.guess.filter(|_| is_uploaded && !job.state.has_ended()));
         datasets.try_for_each(|dataset| self.judge_stored(dataset, asked_at, world))
     }
 

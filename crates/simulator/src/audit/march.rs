@@ -58,7 +58,7 @@ impl Auditor {
     }
 
     /// Goes through the steps that were committed with this one. They are the last snapshots up to its past.
-    pub(super) fn judge_steps_before(&mut self, job: &JobRecord) -> Result<(), Breach> {
+    pub(super) fn judge_steps_before(&mut self, job: &JobRecord, world: &World) -> Result<(), Breach> {
         let (Some(Membership { series, index }), Some(past), Some(_)) = (job.member, job.past(), job.result) else {
             return Ok(());
         };
@@ -66,6 +66,9 @@ impl Auditor {
         let is_unseen =
             |&earlier: &u32| record.spec.is_chain && !self.certified_members.contains_key(&(series, earlier));
         let unseen = Vec::from_iter((0..index).rev().take_while(is_unseen));
+        if let Some(&index) = unseen.first() {
+            self.judge_stored(past, self.orders[&self.order_at(Membership { series, index }).key].1, world)?;
+        }
         let later = self.frozen.split_off(&SnapshotNumber(past.id.0 + 1));
         let frozen = std::mem::replace(&mut self.frozen, later);
         require!(Certified, frozen.len() >= unseen.len(), "steps {unseen:?} passed, and were not all solved");

@@ -235,7 +235,7 @@ impl Auditor {
         let started = jobs.iter().filter(|(id, job)| job.state == JobState::Running && was_queued(id));
         let started = Vec::from_iter(started.map(|(id, _)| *id));
         for (id, job) in jobs {
-            self.judge_steps_before(&job)?;
+            self.judge_steps_before(&job, world)?;
             self.judge_member(&job)?;
             self.judge_job(&job, world)?;
             self.judge_statistics(&job, world)?;
