@@ -85,18 +85,29 @@ def test_a_store_of_statistics_grows_in_the_middle_of_an_interval(connected, tmp
     check(opened(out), expected(model, layered.solve(model)["head"], months_of(model)))
 
 
+def mended(cluster, store, **options):
+    """A simulation fails at its step 30. Returns the model that its store has then, with other times from there on."""
+    first = pd.date_range("2023-12-21", periods=50)
+    model = hillside(first[:30].append(pd.date_range("2024-01-21", periods=20, freq="2D")))
+    layered.save(model.assign(recharge=model.recharge.where(np.arange(50) != 30)).assign_coords(time=first), store)
+    with pytest.raises(Error, match="recharge"):
+        layered.simulate(store, cluster, statistics="month", **options)
+    layered.save(model, store, mode="w")
+    return model
+
+
+@pytest.mark.xfail(strict=True, raises=Error, reason="N980: its marker has the steps that were planned")
+def test_a_store_of_statistics_goes_on_with_mended_times(connected, tmp_path):
+    model = mended(connected, store := tmp_path / "hillside-retimed.zarr", out=(out := tmp_path / "monthly.zarr"))
+    layered.simulate(store, connected, statistics="month", out=out)
+    check(opened(out), expected(model, layered.solve(model)["head"], months_of(model)))
+
+
 def test_times_that_are_mended_after_a_failure_may_move_the_ends_of_intervals(connected, tmp_path):
     def certified():
         return next(it["certified"] for it in connected.simulations() if it["name"] == "hillside-mended")
 
-    first = pd.date_range("2023-12-21", periods=50)
-    model = hillside(first[:30].append(pd.date_range("2024-01-21", periods=20, freq="2D")))
-    spoilt = model.assign(recharge=model.recharge.where(np.arange(50) != 30)).assign_coords(time=first)
-    layered.save(spoilt, store := tmp_path / "hillside-mended.zarr")
-    with pytest.raises(Error, match="recharge"):
-        layered.simulate(store, connected, statistics="month")
-    before = certified()
-    layered.save(model, store, mode="w")
+    model, before = mended(connected, store := tmp_path / "hillside-mended.zarr"), certified()
     layered.simulate(store, connected, statistics="month", out=(out := tmp_path / "monthly.zarr"))
     assert len(before) == 30 and certified()[:30] == before
     check(opened(out), expected(model, layered.solve(model)["head"], months_of(model)))

@@ -18,6 +18,8 @@ A simulation that is under way moves too, if its last certified heads are whole 
 
 **What is left.**
 - A simulation whose last certified heads had not crossed. It would have to take back steps that it has reported. It waits, and says how to begin anew.
+  This is the usual case while steps are quick: an independent test lost a site twice under 274,000 cells, and the simulation stayed both times. Its newest heads had no spares in 16 polls of 16.
+  A cure would keep the last step that has crossed, and solve those after it again.
 - One with statistics. Its sums have no spares.
 - Time steps in a batch, and those of `simulate --send`. Nothing was built.
 - A job with over 16 KiB of edits, some of them to the matrix. Its edited model has no twin until its submission is repeated. Nothing was built.

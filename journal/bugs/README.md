@@ -27,7 +27,7 @@ The letter of an ID says which review reported it. The list of promises has IDs 
 
 | | Losses and wrong answers | Others |
 | --- | --- | --- |
-| A fix was built, and failed, was undone or is partial | | J8, J9, J91, N126, N707, N708, N719, N732, N742, T1406 |
+| A fix was built, and failed, was undone or is partial | | J8, J9, J91, N126, N707, N708, N719, N732, N742, N980, T1406 |
 | No time for a fix | | J89, N654, N757, N773, N800, N874 |
 | Nothing beyond what its page tells | | N430 |
 
