@@ -53,10 +53,19 @@ def test_the_longest_simulation_writes_little_at_each_step_and_old_versions_do_n
             assert "errors" not in status and int(status["dbSize"]) < quota / 2
             return len(cluster.ask("GET", "/v1/simulations/days")["certified"]) > 300
 
+        def is_compacted():
+            assert has_come_far()
+            revision = cluster.revision()
+            with contextlib.suppress(urllib.error.HTTPError):
+                cluster.etcd("kv/range", key="AA==", revision=first)
+                assert revision < first + 900, "it has not been compacted"
+                return False
+            return True
+
         wait_until(has_come_far, "300 steps", 240, pause=0.5)
         assert written_since(cluster, first) < 60_000
-        with contextlib.suppress(urllib.error.HTTPError):
-            assert not cluster.etcd("kv/range", key="AA==", revision=first), "it has not been compacted"
+        # Steps are committed in groups, so it takes many more to write as much as 300 did in three commits each.
+        wait_until(is_compacted, "etcd to be compacted", 240, pause=0.5)
 
 
 def test_new_work_is_refused_long_before_the_quota_and_deleting_makes_room(tmp_path, monkeypatch):
