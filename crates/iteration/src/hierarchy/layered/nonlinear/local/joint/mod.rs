@@ -3,7 +3,7 @@
 //! The tier above knows a border by points and weights that were chosen with every cell wet. A pond between dry knobs may have no point,
 //! or be given those of another pond. Then the tier's moves are useless there, or do harm, and the rings alone hardly move a pond at all.
 //!
-//! So a block that [watches](watch) its border stall [searches](search) for the whole [body](body), and asks its neighbours for their
+//! So a block that [watches](watch) its border stall [searches](search) for the whole [body], and asks its neighbours for their
 //! columns of it. From then on it solves them all at every sweep. The others take its heads, and none of them follows the tier above
 //! there. They send it the heads on the body's rim. journal/joint-solves.md has the measurements.
 
