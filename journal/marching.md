@@ -36,13 +36,14 @@ No tile has the land's surface, so the level of the water is summed, and `top` i
 
 ## Measured
 
-All on a crowded machine, so the figures are rough.
+All on a crowded machine, so the figures are rough. Those of 400 cells are single runs of a release build, on two or three cores.
 
 | A step | Before | After | Mark |
 | --- | --- | --- | --- |
-| 400 cells, `simulate --here --keep-last`, monthly stresses | 41 ms | 3.2 ms | 2 |
-| The same, with other stresses each day | | 8 ms | |
-| The same from Python, every step kept | 40 to 120 ms | 11.6 ms | 2 |
+| 400 cells, `simulate --here --keep-last`, monthly stresses | 41 ms | 1.7 ms over 365 steps, 1.8 over 10,000 | 2 |
+| The same, every step kept | | 4.7 ms | 2 |
+| The same, with other stresses each day | | 5.2 ms | |
+| The same from Python, every step kept | 40 to 120 ms | 6.6 ms | 2 |
 | 0.33 million cells, six workers at three sites, 40 ms a crossing | 0.44 s | 0.31 to 0.33 s | 0.15 |
 | Commits | 3.6 | 24 for a load and 31 steps | |
 

@@ -10,6 +10,6 @@ Tests: none. It is a matter of time alone.
 
 **Cause.** Each step was a job, which waited for two heartbeats of 20 ms, and stored its forcing and its heads.
 
-**Fixed in part.** [Steps go on by themselves](../marching.md). One that repeats its stresses and is not kept takes about 3 ms.
+**Fixed in part.** [Steps go on by themselves](../marching.md). One that repeats its stresses and is not kept takes about 1.8 ms.
 
-**What is left.** A step with stresses of its own takes about 8 ms, and one that is kept about 12, since each is stored and read through the API.
+**What is left.** A step with stresses of its own takes about 5 ms, one that is kept 5, and one from Python 6.6, since each is stored and read through the API.
