@@ -238,3 +238,7 @@ The build was `9f9b5bb4`, on 54 machines as before, with the models of run 3. Si
 - **Relief did harm.** Blocks were moved 200 times to even out the load, and there were 8,246 beginnings for 3,888 blocks. Setting up took 10,300 thread-seconds, beside 21,400 for all sweeps, and most of the cores once nearly all blocks were resting.
 
 The run cost 69 core-hours.
+
+## 6. Is real ground certified without the churn?
+
+**Question:** run 5's cycle and its needless set-ups have been mended on small models. Are two billion real cells now certified, is the answer right, and what does the next night take? And what do early high bits and the new tally gain on the province?
