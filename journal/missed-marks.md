@@ -7,26 +7,31 @@ We set hard marks before building. Those that were met are beside their measurem
 | Mark | Limit | Measured | Why |
 | --- | --- | --- | --- |
 | [New cascades](exact-levels.md): wrong; refused | 0; 1% | 0 of 480; 1.9%, and 3.3% on rough ground, in 5 s on crowded cores | |
-| Real ground with a water table: processor µs a cell; sweeps | 10; 35 | 17 to 18; 31 to 34 | `3ea999a3` did not certify it in 25 s and 57 µs. Scans, local solves and building the levels again are still dear |
-| In a drought; confined | 12; 3 µs | 21 to 23; 6.6 | `3ea999a3`: not certified; 7.6 to 8.2 |
-| Peak bytes a cell: with a water table; confined | 400; 300 | 570, and 390 on a fleet; 420 | `3ea999a3`: 880; 580 |
+| Real ground with a water table: processor µs a cell; sweeps | 10; 35 | 20 to 24; 42 to 47 at `45b3199d`, where `91e25c29` took 18 to 21; 38 to 45 | [Cheaper sweeps](cheaper-nights.md) are spent again on more of them, while ponds settle. `3ea999a3` did not certify another seed in 25 s |
+| In a drought; confined | 12; 3 µs | 23 to 24; 5.5 to 6.1, for 18 to 23; 5.6 to 6.6 | The drought may be slower than it was |
+| Peak bytes a cell: with a water table; confined | 400; 300 | 780, for 590, and 420 on a fleet; 400 | Each thread's room for local solves grew. That was cut afterwards, and not timed again |
 | The next night over a cold one; 300 nights | 0.6; all | 0.68 to 0.88; 8 of 8, at 0.35 million cells | No time for more. One drought of 9 million in 96 blocks passed 30 s in two runs of six, on an earlier build |
 | Our own landscapes | 3 to 5 times the province | Not measured | |
-| [Two billion real cells](where-the-time-goes.md#real-ground) | 60 s | It fits, and is not certified in 150 | 15 blocks do not converge, and the others take 85 s |
-| [A warm night at two billion cells](where-the-time-goes.md#the-province) | 5 s | 29.0, 19.2, 17.5, for 26.0, 21.2 by `3ea999a3` on that fleet | The start and the end are as they were |
-| The load and the first night | 18 s | 43.7, for 67.4 | |
-| Snapshots' share; bytes a cell | 3%; 130 | 11 to 13%; 305 | Standbys take memory where there is room |
+| [Two billion real cells](bugs/N959-two-billion-real-cells-are-not-certified.md) | 60 s | Not certified in 130 | Five blocks do not settle, and the others take 80 s |
+| [A warm night at two billion cells](where-the-time-goes.md#6-is-real-ground-certified-without-the-churn) | 5 s | 11.1, 12.1, 10.8 | The iteration takes 6 s of that. `3ea999a3` was not run on this fleet |
+| The load and the first night | 18 s | 39.2 | One place held the night for 8 s |
+| Snapshots' share; bytes a cell | 3%; 130 | 10 to 14%; 277 | Standbys take memory where there is room |
 | Nights whose first snapshot fails | 1 in 20 | Not counted | |
 | Ten billion cells; the basin over the lockstep solver | 20 s; 0.33 | Not run | |
 | 24 million cells in the lab: cold; warm | 2.0; 1.4 s | 3.77, 7.16, 3.64; 2.73, 4.68, 2.68 at `1094321f`, for 5.51, 4.48, 4.23; 4.41, 2.71, 2.78. Not recomputed, nor run since | |
 | [Simulated](standbys.md), over a calm night: a worker is killed; falls silent; pauses; slows | 1.15 | 1.09; 1.08; 1.10; 1.09, one run each | Met |
-| A worker during the last snapshot; a lead; the coordinator | 1.3 | 1.45; 2.6 to 2.9; not run again | [N900](bugs/N900-a-silent-lead-leaves-border-blocks-tied.md), which was not run again once ties were deleted |
+| A worker during the last snapshot; a lead; the coordinator | 1.3 | See [the critical path](the-critical-path.md). A silent lead took 1.29 | |
 | One of a site's two machines dies | 4 | 5 | |
-| A night beside 200 what-ifs | 1.5 | 9: 16.5 s for 1.8 | Fair shares are not built |
+| A night beside 200 what-ifs | 1.5 | 1.6 to 1.9, for 3.2, on 16 shared cores | Fair shares are not built |
+| Time steps: peak bytes a cell; a step behind the slow links | 400; 0.15 s | 720; 0.31 to 0.33 | The marks for processor time were met by `simulate --here`, and not measured on a cluster |
+| [A step of 400 cells](marching.md) | 2 ms | 1.7, but 4.7 to 6.6 if each is kept | |
+| Twelve months of the province; a year of days on 25 million cells; a batch of 300 by 240 months | 10 s | Not run | |
+| [A coupled exchange](coupling.md), over a step | A fifth | Met for recharge and wells. New storage doubles a step | |
+| Routed streams; wells that share their rate | | Not begun | |
 | The worst of 100 nights; 768 machines; 1,000 processes | 1.5; 1; 10 s | Not measured. 216 simulated machines take 4.5 s, and 54 take 5.8 | |
 | The redesign | Steps 0 to 7 | Steps 3 and 4 in part, and neither 5 nor 6 | Leads make every recipe, but the asker still reviews and submits |
 | The recorded check, on seeds 27011001 to 27011015 and 27011201 to 27011212 | All clean | 25 of 27. `lost-etcd` broke promise Y6 once, and `machines` could not start, by a fault of the lab's | [N654](bugs/N654-a-reader-that-died-unseen-holds-members.md); nothing was lost |
-| The manual's words | 32,000 | 45,000 | |
+| The manual's words | 32,000 | 47,000 | |
 | `make test` on four cores; CI runs in a row that pass | 10 minutes; 5 | Not measured | |
 
 ## Earlier

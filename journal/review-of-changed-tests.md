@@ -259,3 +259,17 @@ The check then went on to `464c0b99`.
 | `etcd/tests.rs`, a crowd of clients | Mended | It joined a cluster that nobody had founded |
 
 The checker changed `test_room` too, and nobody else has read that. Its batch's member could no longer be posted from outside, so the same refusal is awaited in the workers' logs, with the same limit.
+
+## With format 13
+
+Each was read by somebody who had not written the change.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `a_tile_has_the_tally_of_its_rows` | Nine sums may differ by 1e-12 | Strict enough: zeros stay exact, and the worst seen was 3e-14 |
+| `test_overdrawn_hollows.py` | No longer expected to fail, with a limit of 120 s for 15 | Stricter on the whole |
+| `seeds.rs`; the auditor's check of stored forcings | A required count was dropped; repeated forcings were skipped | Both weaker, and both restored |
+| `test_series_without_a_site.py` | The simulation now moves. The old assertions are in `test_rebalancing.py` | As strict |
+| `scenes/guests.rs` | A loss at 80% must now pass, and the expected failure is at 90% | Stricter |
+| `scenes/polishing.rs` | It tries one more bound to find a job that is polished | As strict |
+| `test_space_in_etcd.py` | It counts 900 commits until compaction, which 300 steps used to make | As strict |

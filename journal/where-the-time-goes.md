@@ -242,3 +242,23 @@ The run cost 69 core-hours.
 ## 6. Is real ground certified without the churn?
 
 **Question:** run 5's cycle and its needless set-ups have been mended on small models. Are two billion real cells now certified, is the answer right, and what does the next night take? And what do early high bits and the new tally gain on the province?
+
+The build was `e47a3971`, on a fleet of which most machines had no AVX-512. Single runs.
+
+**Real ground** loaded in 37 s, for 79, and peaked at 423 bytes a cell. The churn has gone: 4,612 beginnings, and 3,900 thread-seconds of set-up. After 80 s only five blocks had a residual over 1.
+**It was not certified in 130 s**, so no later night was run ([N959](bugs/N959-two-billion-real-cells-are-not-certified.md)). The sweeps of the bulk took as long as in run 5.
+
+**The province** loaded in 18.2 s. Its warm nights were 12 s apart, for 3 in earlier runs.
+
+| Seconds, by the client's clock | Cold | Nights from the last | Their sweeps | Snapshots' share | Bytes a cell |
+| --- | --- | --- | --- | --- | --- |
+| Run 5 | 14.5 | 12.5, 10.7, 13.8 | 21, 19, 21 | 12 to 14% | 295 |
+| Run 6 | **21.0** | 11.1, 12.1, 10.8 | 18, 20, 18 | 12 to 14% | 277 |
+
+The last night was recomputed on 53 of the 54 machines, which is 98% of the places, as 1.903e-9 for the certified 1.906e-9. The other machine had not finished in 100 s.
+
+- **The cold night has a new tail.** Its median block was done at 10 s, and blocks 3930 to 3932 then took 8 s and up to 535 sweeps. Run 5 had none. Between the two, the softening of points that creep was deleted, which is our guess.
+- In the last night the median machine first swept at 1.4 s, the call came at 7.5, and the end 1.9 s later. So the iteration is now two thirds of the job. The client sees 1.3 s more than the job takes, which we did not trace.
+- Early high bits cut what is sent at the end by more than half, but messages then take a quarter of the cores while blocks freeze. The tally's gain does not show in the snapshots' share.
+
+The run cost 96 core-hours. About 12 were wasted: NumPy gives the generator other bits under AVX-512, so the first load was rightly refused. `NPY_DISABLE_CPU_FEATURES="X86_V4 AVX512_ICL AVX512_SPR"` and `OPENBLAS_CORETYPE=Haswell` made the copies equal.

@@ -1,0 +1,19 @@
+# N959 Two billion cells of real ground are not certified
+
+Status: open
+
+Found by: [runs at full size](../where-the-time-goes.md#6-is-real-ground-certified-without-the-churn).
+
+Tests: none.
+
+**How it shows.** `bench/fleet --model europe --cells 2e9 --period 2 --seed 270110` runs to its time limit. All but a few of 3,888 blocks are done in 80 s, and the few differ from build to build.
+
+| Build | Place | What it does |
+| --- | --- | --- |
+| `9f9b5bb4` | Row 20060, on the border at column 31456 | A cycle of three sweeps, at a residual of 0.2 |
+| `e47a3971` | Rows 25664 to 26528, columns 41776 to 42416, and the block east of it | Its own residual stays at 13, and each sweep takes over a second |
+| `e47a3971` | Rows 40864 to 41728, on both sides of column 40384 | The discord wanders between 0.01 and 10 after 400 sweeps |
+
+The norm of all also leapt to 2e13 for a moment, at about 48 s, as blocks were moved.
+
+**Cause.** Not traced. [The places of run 4](../joint-solves.md) were, from windows that `RealGround.variables` cuts round them.
