@@ -130,6 +130,13 @@ def test_so_it_does_beside_a_hollow_whose_wells_balance(tmp_path, conductance):
     assert levels == pytest.approx([13] * 3, abs=2e-3)
 
 
+def test_or_is_refused_there_if_it_is_too_faint_to_follow(tmp_path):
+    model, cell = two_hollows()
+    model = model.assign(general_head=xr.where(cell, 13.0, np.nan), general_head_conductance=1e-26)
+    with pytest.raises(freewheel.NotCertified, match="faint"):
+        solved(wells(model, (1, 9, 1, -4.0), (1, 12, 1, 4.0)), tmp_path)
+
+
 @pytest.mark.parametrize("rain", [1e-12, 1e-14, 1e-16])
 def test_faint_rain_stands_as_high_as_a_faint_drain_needs_to_take_it(tmp_path, rain):
     model, cell = two_hollows()

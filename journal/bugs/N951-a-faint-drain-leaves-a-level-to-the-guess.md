@@ -10,4 +10,4 @@ Tests: `tests/test_levels_at_a_brink.py::test_faint_rain_stands_as_high_as_a_fai
 
 **Cause.** Loose water with only a drain was not solved exactly, and any level above that drain passed. In the second case the trace that outweighs the wells' rounding was allowed in every hollow.
 
-**Fix.** Water with a drain that is too faint to pin it is solved exactly. A trace is as small as the faintest flow needs, wherever the solve's digits can hold that.
+**Fix.** Water with a drain that is too faint to pin it is solved exactly. A trace is as small as the faintest flow needs. Where the solve's digits cannot hold that, the job is refused. A first fix fell back on the larger trace there, and still certified a general head of 1e-21 m²/d at the wrong level.

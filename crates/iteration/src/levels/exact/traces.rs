@@ -37,12 +37,14 @@ pub(super) fn of(network: &Network, survey: &Survey, part: f64, deepest: f64) ->
     }
 
     let hold = |it: &Edge| if let Law::Boundary { conductance, .. } = it.law { conductance * metre } else { 0.0 };
-    let real = bodies.iter().map(|it| it.given).chain(outer().map(hold)).filter(|&it| it > 0.0);
-    let room = NEAR / 10.0 * real.fold(f64::INFINITY, f64::min);
+    let real = || bodies.iter().map(|it| it.given).enumerate().chain(outer().map(|it| (it.from, hold(it))));
+    let room = |counts: &dyn Fn(usize, f64) -> bool| {
+        NEAR / 10.0 * real().filter(|&(body, flow)| counts(body, flow)).map(|it| it.1).fold(f64::INFINITY, f64::min)
+    };
     let highest = bodies.iter().map(|it| it.head.abs()).fold(100.0 * metre, f64::max);
-    // Flows that cancel in one hollow hide nothing in another, so their traces make room only if there is no other way.
-    let head = [room, traces.iter().sum()]
-        .map(|room: f64| (USUAL * metre).min(room / bodies.iter().map(|it| it.conductance).sum::<f64>()))
+    // A flow may be given up only if it is lost among others that cancel in its own body.
+    let head = [room(&|_, flow| flow > 0.0), room(&|body, flow| flow > traces[body])]
+        .map(|room| (USUAL * metre).min(room / bodies.iter().map(|it| it.conductance).sum::<f64>()))
         .into_iter()
         .find(|&head| head >= 100.0 * EPSILON * highest)?;
     traces.iter_mut().zip(bodies).for_each(|(trace, body)| *trace += head * body.conductance);

@@ -15,12 +15,18 @@ use super::{
 
 /// Each sweep leaves this part of the imbalance.
 const REDUCTION: f64 = 0.01;
+/// One sweep in so many solves it, however little it matters to the block's residual.
+const MOST_IDLE: u32 = 4;
+/// It is at the floor if a leap misses its aim, and leaves no more than so many times what rounding would.
+const ROUNDINGS: f64 = 30.0;
 
 pub(super) struct Body {
     pub seed: Place,
     pub reach: f64,
     /// In the spells of the watch.
     pub age: u32,
+    /// For how many sweeps it has been left as it was.
+    idle: u32,
     pub patience: Patience,
     excerpt: Excerpt,
     /// For each of its columns but nobody's, and for each free one.
@@ -41,6 +47,7 @@ impl Body {
             seed,
             reach,
             age: 0,
+            idle: 0,
             patience: Patience::default(),
             excerpt,
             places,
@@ -82,8 +89,17 @@ impl Body {
         }
     }
 
-    /// Starts from the frame's heads in `x`, or from its own last ones if they are better. A `negligible` imbalance is left.
-    pub fn solve(&mut self, newton: &mut Newton, x: &mut [f64], span: f64, negligible: f64, budget: &mut usize) {
+    /// Starts from the frame's heads in `x`, or from its own last ones if they are better. A `negligible` imbalance is left, but for a while only.
+    ///
+    /// Returns whether it is still worth keeping. At the floor, the rounding of its stiff rows hides what only the cycle can mend in its faint ones.
+    pub fn solve(
+        &mut self,
+        newton: &mut Newton,
+        x: &mut [f64],
+        span: f64,
+        negligible: f64,
+        budget: &mut usize,
+    ) -> bool {
         let of_frame = |(&head, &slot): (&f64, &u32)| x.get(slot as usize).copied().unwrap_or(head);
         let (mut newer, free) =
             (Vec::from_iter(self.heads.iter().zip(&self.slots).map(of_frame)), self.excerpt.free_rows.clone());
@@ -98,13 +114,20 @@ impl Body {
             std::mem::swap(&mut self.heads, &mut newer);
             imbalance = evaluate(&self.heads);
         }
+        self.idle = if imbalance <= negligible { (self.idle + 1) % MOST_IDLE } else { 0 };
+        let negligible = if self.idle > 0 { negligible } else { 0.0 };
         let stall = Stall { imbalance, enough: negligible.max(REDUCTION * imbalance) };
         let left = newton.leap(stall, &mut self.heads, span, self.patience, budget);
         self.patience.learn(stall, left);
+        let is_at_the_floor = self.idle == 0 && left > stall.enough && {
+            newton.flows.read(&self.heads);
+            newton.flows.evaluate() <= ROUNDINGS * newton.linear.take(&newton.flows, span)
+        };
         newton.flows.sunk.clear();
         std::mem::swap(&mut newton.flows.excerpt, &mut self.excerpt);
         for i in free {
             x.get_mut(self.slots[i] as usize).into_iter().for_each(|head| *head = self.heads[i]);
         }
+        !is_at_the_floor
     }
 }

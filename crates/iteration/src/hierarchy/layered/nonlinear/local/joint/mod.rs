@@ -176,12 +176,12 @@ impl Joints {
     pub fn solve(&mut self, system: &System, frame: &mut Frame, span: f64) {
         let x = frame.x_mut();
         let (negligible, mut budget) = (NEGLIGIBLE * self.residual, 2 * leap::BUDGET);
-        let mut bodies = Vec::from_iter(&mut self.bodies);
+        let mut bodies = Vec::from_iter(std::mem::take(&mut self.bodies).into_iter().enumerate());
         // Those that are stuck get what the others leave.
-        bodies.sort_by_key(|body| body.patience);
-        for body in bodies {
-            in_room(|newton| body.solve(newton, x, span, negligible, &mut budget));
-        }
+        bodies.sort_by_key(|it| it.1.patience);
+        bodies.retain_mut(|(_, body)| in_room(|newton| body.solve(newton, x, span, negligible, &mut budget)));
+        bodies.sort_by_key(|it| it.0);
+        self.bodies = bodies.into_iter().map(|it| it.1).collect();
         let own = self.bodies.iter().flat_map(Body::core).flat_map(|(place, _)| system.slots_at(place));
         let mut held = Vec::from_iter(own.chain(self.sides.iter().flat_map(|side| &side.held).copied()));
         held.sort_unstable();
