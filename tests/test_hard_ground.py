@@ -29,7 +29,7 @@ def test_hard_ground_is_certified_in_one_run(tmp_path, name):
     assert np.mean(trouble(model, heads)) > 0.3
 
 
-@pytest.mark.xfail(strict=True, raises=Breach, reason="J9: the sealed aquifer's level does not settle")
+@pytest.mark.xfail(strict=False, raises=Breach, reason="J9: the sealed aquifer's level may not settle")
 def test_an_aquifer_that_is_sealed_in_tight_rock_settles_in_many_blocks(tmp_path):
     """It takes 28 sweeps in one block. In sixteen, timing decides."""
     y, x = np.mgrid[:32, :32, :1][:2]

@@ -16,3 +16,5 @@ One block takes 29 sweeps. The test's smaller model needs no second site: in 16 
 Each block was made to report more ground to the tier above, as a part of each coarse point's sideways links. None of 21 jobs in 16 blocks was certified, in 2 to 4 s on a loaded machine.
 With 1e-11 and 1e-10 some still diverged or stood still. With 1e-9 and 1e-7 none of 11 diverged, and they came to relative residuals of 1e-11 to 4e-9, but the six that had 550 to 1,100 sweeps were not certified either.
 That fits the guess above, but such a tie may be too stiff to let the level settle. It is not in.
+
+**Since format 13** it shows less often: the test's 30 runs all passed in one try of two, so its expected failure is no longer strict. We did not trace why.
