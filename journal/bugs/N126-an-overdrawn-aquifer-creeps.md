@@ -16,3 +16,5 @@ Tests: `tests/test_regional_models.py::test_an_aquifer_that_is_drawn_down_under_
 
 **Now.** With [leaps, and less ground where points creep](../real-ground-solves.md), the test's model takes 46 to 49 sweeps in six blocks. In one it takes 52 to 55, where it took about 100.
 That is so near the mark of 50 that the test may pass by chance, and so it is not strict.
+
+With [joint solves](../joint-solves.md) that model takes 17 rounds in six blocks, and 31 in one. They reach only water of up to 65,536 rows, and a larger model that creeps was not run.
