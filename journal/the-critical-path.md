@@ -10,7 +10,7 @@ It has half of a real machine's result to send, no slow start, and cores that ne
 | Change | Why | By itself |
 | --- | --- | --- |
 | **The upper tiers resume.** A middle block or a top goes on with the last night's shares, until each child has a new one | One late block held all | In the simulator, blocks sweep while one machine stalls for 2 s. They made no sweep before |
-| A block keeps its result in memory | Each machine read, hashed and unpacked 260 MB as the night began, and the forcing's writes queued behind that | Not timed alone. An idle worker holds 8 bytes a cell more, and the peak is the same |
+| A block of 100,000 rows or more keeps its result in memory | Each machine read, hashed and unpacked 260 MB as the night began, and the forcing's writes queued behind that | Not timed alone. An idle worker holds 8 bytes a cell more, and the peak is the same. It also writes that copy again if its disk's has rotted |
 | A forcing is used once it is made | A block waited for its sync | In the simulator, blocks sweep while no disk syncs |
 | Spares wait within a site while a job starts or ends | They took 120 to 160 MB/s of each machine | Not timed |
 

@@ -13,6 +13,8 @@ use crate::{
 
 /// A snapshot that takes longer than this is held up, and its job should not stand still for it.
 const LONGEST_FINISH: Duration = Duration::from_secs(2);
+/// A smaller block's result is read back in a few milliseconds, so it is not kept in memory for the next job.
+const FEWEST_ROWS_KEPT: usize = 100_000;
 
 pub(super) struct Troupe {
     pub work: Work,
@@ -139,6 +141,6 @@ impl Troupe {
             || resident.cut.iter().flat_map(|cut| &cut.sums).any(|sums| sums.name == *name)
             || wanted_guess
             // The next job is likely to start from it, and would wait while its disk read every block's.
-            || resident.last_frozen == Some(*name)
+            || resident.last_frozen == Some(*name) && resident.own_rows >= FEWEST_ROWS_KEPT
     }
 }
