@@ -31,6 +31,7 @@ We set hard marks before building. Those that were met are beside their measurem
 | The worst of 100 nights; 768 machines; 1,000 processes | 1.5; 1; 10 s | Not measured. 216 simulated machines take 4.5 s, and 54 take 5.8 | |
 | The redesign | Steps 0 to 7 | Steps 3 and 4 in part, and neither 5 nor 6 | Leads make every recipe, but the asker still reviews and submits |
 | The recorded check, on seeds 27011001 to 27011015 and 27011201 to 27011212 | All clean | 25 of 27. `lost-etcd` broke promise Y6 once, and `machines` could not start, by a fault of the lab's | [N654](bugs/N654-a-reader-that-died-unseen-holds-members.md); nothing was lost |
+| The same at `e47a3971`, on seeds 27011301 to 27011305 | All clean | `storm`, `coordinators`, `losses` and `modellers` were. `marching` had no verdict in six minutes; one of 20 s was clean | Its judge is too slow for so many steps. Periods and coupling have no check there |
 | The manual's words | 32,000 | 47,000 | |
 | `make test` on four cores; CI runs in a row that pass | 10 minutes; 5 | Not measured | |
 
