@@ -72,7 +72,7 @@ def judge(jobs: list[dict[str, Any]], residuals: list[Check]) -> Outcome:
         verdict, changes = "uncertified", [*changes, why]
     else:
         verdict = "aided" if changes else "unaided"
-    sweeps, seconds = (max(job[name] or 0 for job in jobs) for name in ("sweeps", "elapsed_s"))
+    sweeps, seconds = (max(job.get(name) or 0 for job in jobs) for name in ("sweeps", "elapsed_s"))
     return Outcome(verdict, sweeps, seconds, "; ".join([jobs[-1]["method"], *changes]))
 
 

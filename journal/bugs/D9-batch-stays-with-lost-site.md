@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: the independent review of durability at `9350df9`.
 
-Tests: `tests/test_reloads.py::test_a_batch_goes_on_once_its_model_is_loaded_again`, `tests/test_series_without_a_site.py::test_members_of_every_kind_move_with_their_batch_and_stay_the_same_jobs`, `tests/test_series_without_a_site.py::test_a_batch_that_keeps_only_what_is_observed_ends_without_the_site`, `tests/test_series_without_a_site.py::test_a_batch_whose_tolerance_is_measured_at_the_lost_site_stays_and_says_so`, `tests/test_series_without_a_site.py::test_a_simulation_stays_and_its_advice_works`, `tests/test_series_without_a_site.py::test_a_batch_whose_method_the_other_sites_cannot_hold_stays_and_says_so`
+Tests: `tests/test_reloads.py::test_a_batch_goes_on_once_its_model_is_loaded_again`, `tests/test_series_without_a_site.py::test_members_of_every_kind_move_with_their_batch_and_stay_the_same_jobs`, `tests/test_series_without_a_site.py::test_a_batch_that_keeps_only_what_is_observed_ends_without_the_site`, `tests/test_series_without_a_site.py::test_a_batch_whose_tolerance_is_measured_at_the_lost_site_stays_and_says_so`, `tests/test_rebalancing.py::test_one_whose_last_heads_have_not_crossed_stays_and_its_advice_works`, `tests/test_series_without_a_site.py::test_a_batch_whose_method_the_other_sites_cannot_hold_stays_and_says_so`
 
 **How it showed.** Plain jobs run again after the load. The batch stays `running` for ever, and its obstacle advises the very load that was just done. By reading, a simulation stays too.
 

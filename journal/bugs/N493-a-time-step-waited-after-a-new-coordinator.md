@@ -4,7 +4,7 @@ Status: fixed
 
 Found by: the simulator, on new seeds.
 
-Tests: `crates/simulator/tests/seeds.rs::a_step_does_not_wait_for_workers_that_took_an_earlier_coordinators_sequel`
+Tests: `crates/simulator/tests/seeds.rs::a_step_does_not_wait_for_workers_that_took_an_earlier_coordinators_next_step`
 
 **How it showed.** In `--chain` 2730038351, one of 10,000 such seeds, a step waited for a snapshot until it was set up anew. Nothing was wrong or lost.
 
