@@ -7,7 +7,7 @@ import pytest
 import xarray as xr
 
 from basin import Window
-from real_ground import RECIPES, RealGround, balance, store
+from real_ground import RECIPES, RealGround, balance, interval, store
 from real_ground.drainage import Drainage
 from real_ground.model import overlap, squares
 from real_ground.recipes import STRESSES
@@ -107,6 +107,35 @@ def test_time_steps_balance_with_their_own_month_and_past_alone(tmp_path, region
     assert steps.relative_residual(count - 1, heads[-1], heads[-2]) <= 1e-8
     assert steps.relative_residual(count - 1, heads[-1], heads[-3]) > 1e-3
     assert steps.relative_residual(0, heads[-1], heads[-2]) > 1e-3
+
+
+def test_the_check_of_statistics_finds_a_step_that_was_dropped_or_counted_twice(tmp_path):
+    steps = Steps(model := RealGround("europe", 2e4, confined=True), 40)
+    store.write(model, tmp_path / "steady.zarr")
+    freewheel("solve", tmp_path / "steady.zarr", "--out", tmp_path / "start.npy")
+    steps.write(tmp_path / "m.zarr", start := np.load(tmp_path / "start.npy"))
+    freewheel("simulate", tmp_path / "m.zarr", "--here", "--no-budget", "--out", tmp_path / "heads.zarr")
+    heads = xr.open_zarr(tmp_path / "heads.zarr", consolidated=False)["head"].load()
+    top = xr.open_zarr(tmp_path / "m.zarr", consolidated=False)["top"].load()
+
+    def statistics(places):
+        head = heads.isel(time=places)
+        found = {"head": head.isel(time=-1, drop=True)}
+        lateness = xr.DataArray(np.arange(len(places)) - (len(places) - 1) / 2, dims="time")
+        for name, it in ("head", head), ("depth", top - head.isel(layer=0).fillna(head.isel(layer=1, drop=True))):
+            found |= {f"{name}_{statistic}": getattr(it, statistic)("time") for statistic in ("mean", "min", "max")}
+            found[f"{name}_trend"] = ((it - it.mean("time")) * lateness).sum("time") / (lateness**2).sum()
+        return xr.Dataset({name: it.variable for name, it in found.items()})
+
+    def checked(places):
+        return interval.check(steps, start, statistics(places), statistics(places[:-1]))
+
+    right = checked(every := list(range(40)))
+    assert max(right["residual_of_means"], right["residual_of_trends"]) <= 1e-8
+    assert right["share_of_cells_with_equations"] > 0.5 and right["wrong_extremes_and_depths"] == 0
+    for wrong in checked(every[:20] + every[21:]), checked(every[:21] + every[20:]):
+        assert min(wrong["residual_of_means"], wrong["residual_of_trends"]) > 1e-6
+    assert interval.check(steps, start, statistics(every), statistics(every[:9]))["wrong_extremes_and_depths"] > 0
 
 
 @pytest.mark.parametrize(
