@@ -285,7 +285,7 @@ Load that model under another name, and solve those jobs again. Our own clients 
 - A scheduler's nodes can compute as [guests](../docs/guests.md), with `freewheel guest` or `deploy/guests.sbatch`. They need no line in the cluster file and no key to etcd, and keep nothing.
 - [Named tokens](../docs/users.md) for readers, submitters and operators. A submitter changes only their own work, and each change is logged with its user. The cluster's own token is an operator's.
 - One worker of a newer build no longer stops the others, and an upgrade can be undone until every machine has it.
-- `make deb` builds [a package for Debian](../docs/operating.md#setting-up). [Alert rules](../docs/watching.md#metrics) for Prometheus come with it.
+- `make deb` builds [a package for Debian](../docs/operating.md). [Alert rules](../docs/watching.md#metrics) for Prometheus come with it.
 - Models with very tight clays no longer swing between sites or machines.
 - Models of over 260 million cells get larger blocks by default, and wait less for slow machines.
 - Large models [load and begin sooner](around-the-sweeps.md), cold and warm.
@@ -336,7 +336,7 @@ None is known to be wrong. Solve again, on the twin, those whose flows, water ta
 - `import` takes [`K22`, `ANGLE1`, several rivers or drains in a cell, steady periods anywhere, and steady models on DISV and DISU](../docs/modflow.md#which-route-takes-what).
   `freewheel modflow` is no longer slowed by islands under rain, and `modflow.solve` reads large files faster.
 - A certified result [outlasts a rack or a site](../docs/copies.md). `status`, `doctor` and `GET /v1/survival` say what each would survive now.
-- [All of etcd may be lost](../docs/operating.md#losing-etcd). `freewheel restore` rebuilds it from the workers' replicas of the catalog, or from a `freewheel backup`.
+- [All of etcd may be lost](../docs/etcd.md#restore-etcd). `freewheel restore` rebuilds it from the workers' replicas of the catalog, or from a `freewheel backup`.
 - Once a site has been away for five minutes (`worker --relocate-after`), jobs and batches move to the others by themselves, and `submit` waits for that. Hung disks at one site no longer make the others refuse requests.
 - `freewheel rebalance` gives a new or rebuilt site its share of a model, and `--from-job` still takes the earlier results.
 - A layered aquifer with one water table [sweeps in about two thirds of the time](lean-frames.md), in less memory. Admission reckons with about twice as much as before for one whose layers end everywhere, as it really takes.

@@ -143,7 +143,7 @@ Until there is a release, the formats on the wire and on disk may change. What i
 - A batch with `--discard` that is run again tells of its deleted members from notes in `~/.freewheel/series`, as time steps do, and does not solve them again, even if another member failed (`spared`, in the API's plan).
 - A job does not move to sites that have no room for its `--method`.
 - A sealed copy that has lost a chunk is refused at the site which is asked, even if that gets no blocks. **Before, a small model could be solved from another site's older copy.**
-- The copy at the site which is asked is refused if a variable has [a hole](../docs/sealing.md#partial-copies) away from that site's blocks, sealed or not. **Before, a patch that was set to the fill value there was solved with another site's old chunk.**
+- The copy at the site which is asked is refused if a variable has [a hole](../docs/stores.md#partial-copies) away from that site's blocks, sealed or not. **Before, a patch that was set to the fill value there was solved with another site's old chunk.**
   A partial copy at that site which leaves out only a few chunks of `recharge` or a boundary is now refused too.
 - A file in a sealed store that is neither a chunk nor a description, such as `.DS_Store`, stops no load, night or repeat. `seal --check` still names it. Nor does one count in the hashes of a store that has no seal, so it may come, change or go after a load.
 - A job with `--audit` moves to a reloaded model by itself, and keeps its earlier vectors with the old one, which cannot be deleted before the job. A batch does not move to sites that have no room for its `--method`.
@@ -213,7 +213,7 @@ Until there is a release, the formats on the wire and on disk may change. What i
   A stored model takes [another night's recharge and wells](../docs/nights.md) from Zarr.
   The cluster takes [a transient model's steps](../docs/transient.md) by itself, with no pause between them and from a predicted start, and keeps those that are asked for.
   A load warns of [cells whose level nothing holds](../docs/models.md#islands).
-  A store can be [sealed](../docs/sealing.md) against lost chunks, and a site's stale copy is refused at load.
+  A store can be [sealed](../docs/stores.md#seal-a-store) against lost chunks, and a site's stale copy is refused at load.
 - [Inactive cells](../docs/methods.md#inactive-cells) are neither stored nor solved for, and blocks and sites are balanced by the active ones.
   The grid is found in a matrix from which they were removed, or is given with `--cells`. Water passes through cells whose `IDOMAIN` or `active` is -1.
 - [Jobs run side by side](../docs/sharing.md), by `--priority` and within the workers' memory. A paused job holds nobody up. With `--one-job-at-a-time` they run strictly in turn.

@@ -1,4 +1,4 @@
-"""What refers to other files stays true as they change: the documents' links, and the bugs that bench/sabotage plants."""
+"""What refers to other files stays true as they change, and the manual stays short enough to read."""
 
 import json
 import re
@@ -36,6 +36,23 @@ def test_the_index_lists_every_page(folder):
     index = ROOT / folder / "README.md"
     bugs = set(ROOT.glob("journal/bugs/[A-Z][0-9]*-*.md"))  # found by their IDs
     assert not set((ROOT / folder).rglob("*.md")) - {index} - bugs - {file for file, _ in links(index)}
+
+
+def test_every_page_that_the_code_names_exists():
+    kinds = {"crates": "*.rs", "python": "*.py", "deploy": "*"}
+    files = [file for folder, kind in kinds.items() for file in (ROOT / folder).rglob(kind) if file.is_file()]
+    named = {page for file in files for page in re.findall(r"docs/[\w/-]+\.md", file.read_text())}
+    assert named and not [page for page in named if not (ROOT / page).exists()]
+
+
+def written_words(page):
+    """Its prose, tables and examples. Marks that stand alone, such as a table's rules, are no words."""
+    return sum(bool(re.search(r"\w", word)) for word in page.read_text().split())
+
+
+def test_the_manual_and_the_readme_keep_to_their_budgets():
+    assert 0 < sum(map(written_words, (ROOT / "docs").rglob("*.md"))) <= 32_000
+    assert 0 < written_words(ROOT / "README.md") <= 600
 
 
 def test_every_planted_bug_still_has_its_place():

@@ -26,7 +26,7 @@ The rest of this page is of the earlier design, which guessed from the pattern o
 **First fix.** If any other site may read the store, the site that is asked holds every file that it has against the seal, shared among its workers as for a night. The first test fails without it.
 
 That left a chunk which was *deleted* there, away from the site's blocks, as Zarr does to one that is set to the fill value. A site's copy may lack chunks that only other sites read, so the other site's old chunk was used.
-Now the pattern tells (`layered/src/holes.rs`): a [partial copy](../../docs/sealing.md#partial-copies) is cut down to its site's surroundings, and anything else is a hole, which is refused. That holds for loads, simulations, nights and fields, sealed or not.
+Now the pattern tells (`layered/src/holes.rs`): a [partial copy](../../docs/stores.md#partial-copies) is cut down to its site's surroundings, and anything else is a hole, which is refused. That holds for loads, simulations, nights and fields, sealed or not.
 The fourth test fails on `6d137ec4`, with a seal and without. By hand, at three sites, holes in `recharge`, a drain, a field and a simulation's last step were refused, also in Zarr 2, shards and single precision, and partial copies with and without a margin were taken.
 
 **What is left.** A change that deletes most or all of the chunks of a variable that the site does not read, at least two, and none that it does, and leaves at most a margin or a rectangle round the site's blocks. The likeliest case is a variable with very few chunks.

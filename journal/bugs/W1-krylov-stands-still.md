@@ -1,6 +1,6 @@
 # W1 While one block is paused, a Krylov job's residual stands still
 
-Status: not a bug. It is [a limit of the method](../../docs/guarantees.md#their-limits), whose inner products need every block. A takeover bounds the wait.
+Status: not a bug. It is [a limit of the method](../../docs/guarantees.md#limits), whose inner products need every block. A takeover bounds the wait.
 
 Found by: the simulator's check of promise 3. It was listed as a bug by the independent review of weakened promises at `9350df9`.
 

@@ -7,7 +7,7 @@ Found by: the independent review of object stores and a restored etcd at `9350df
 Tests: `tests/test_backups.py::test_a_client_hears_of_nothing_that_no_workers_disk_has`, `crates/simulator/src/story/scenes/identity.rs::an_end_is_witnessed_only_once_most_voters_have_it_in_their_lineages_and_their_replicas`, `tests/test_backups.py::test_a_worker_whose_disk_was_sick_takes_back_nothing_that_a_client_was_told`, `tests/test_passing_over_disks.py::test_a_worker_that_was_not_waited_for_does_nothing_with_a_backup_until_others_have_started`, `tests/test_passing_over_disks.py::test_a_deletion_is_confirmed_though_no_disk_can_take_a_new_file`, `crates/simulator/src/story/scenes/identity.rs::a_worker_whose_disk_hung_waits_for_the_others_before_it_trusts_the_store`, `tests/test_passing_over_disks.py::test_a_site_deletes_nothing_on_the_word_of_one_that_was_down`, `tests/test_witnessing_machines.py::test_what_a_backup_could_lack_is_kept_until_it_is_deleted_on_purpose`, `tests/test_witnessing_machines.py::test_a_worker_that_drains_hands_over_what_an_accepted_backup_lacks`, `tests/test_witnessing_machines.py::test_a_worker_is_drained_after_a_restart_without_another_if_etcd_knows_all_that_it_has`, `tests/test_passing_over_disks.py::test_it_is_still_passed_over_after_the_larger_site_has_changed_a_machine_and_all_have_restarted`, `tests/test_passing_over_disks.py::test_a_machine_that_returns_from_being_forgotten_lets_a_sick_one_be_passed_over_again`, `tests/test_passing_over_disks.py::test_a_disk_that_was_passed_over_and_starts_alone_on_a_backup_loses_no_file_and_repeats_no_number`, `tests/test_backups.py::test_a_backup_that_is_accepted_gives_out_no_number_again_however_often_it_is_restored`, `tests/test_backups.py::test_a_result_stays_on_the_disks_if_etcd_has_only_lost_its_record`, `crates/simulator/tests/seeds.rs::a_backup_that_is_accepted_costs_no_file_and_gives_no_number_twice`, `crates/simulator/src/story/scenes/identity.rs::nothing_is_witnessed_while_most_voters_disks_hang`
 
 A backup that is accepted deletes no file and repeats no number: [deleting on record](../deleting-on-record.md) has that design, which took the place of the third and fourth rules below.
-What remains is a stale answer, which is shown below to have no fix, and is [a stated limit](../../docs/guarantees.md#their-limits). The four cases that this page calls open are further ways to the same stale answer, and fall under that limit.
+What remains is a stale answer, which is shown below to have no fix, and is [a stated limit](../../docs/guarantees.md#limits). The four cases that this page calls open are further ways to the same stale answer, and fall under that limit.
 The rest of the page is the history up to that design.
 
 **How it showed.** The workers died just after a client had heard `converged`. A backup from before the end was accepted, the result was deleted, and the job converged again with another vector.
