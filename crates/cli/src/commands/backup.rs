@@ -74,7 +74,7 @@ Examples:
   freewheel backup monday.catalog --cluster /etc/freewheel/cluster.toml
   freewheel backup monday.catalog                   Of the cluster that `cluster up` started
 
-The file has no vectors, which stay on the workers' disks. Workers keep replicas of these records too,
+The file has no vectors, which stay on the workers' disks. They keep replicas of these records too,
 so `restore` needs a backup only if all of those are lost. It takes the workers' credentials.")]
 pub struct Backup {
     file: PathBuf,
@@ -100,8 +100,9 @@ Examples:
   freewheel restore monday.catalog --cluster /etc/freewheel/cluster.toml
   freewheel restore                     Of the cluster that `cluster up` made, which it also starts
 
-Start etcd's members first, with empty folders if theirs are lost. Then run this, and start or restart
-the workers; systemd does that by itself. The newest copy of the records is taken, wherever it is.
+Start etcd's members first, with empty folders if theirs are lost. Then run this,
+and start or restart the workers; systemd does that by itself.
+The newest copy of the records is taken, wherever it is.
 No worker's file is deleted, and it is safe to repeat. It takes the workers' credentials.")]
 pub struct Restore {
     /// From `freewheel backup`. It is used only if no worker has a newer replica

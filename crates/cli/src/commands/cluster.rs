@@ -22,7 +22,8 @@ Examples:
   freewheel authority credentials/ --host 10.1.0.2,10.2.0.2,10.3.0.2
 
 Users need only authority.pem and a token. Workers and etcd need all but authority.key.
-Guests need only authority.pem, guest.pem and guest.key. Workers let them in once restarted with guest.pem.")]
+Guests need only authority.pem, guest.pem and guest.key.
+Workers let them in once restarted with guest.pem.")]
 pub struct Authority {
     /// The folder to create [default: that of the cluster file]
     #[arg(required_unless_present = "cluster")]
@@ -113,8 +114,8 @@ Examples:
   freewheel drain node17
   freewheel drain 10.1.0.5:7700 --patience 600
 
-It ends with 0 only once all that those workers hold is on two other machines. So it waits for any
-that is down.")]
+It exits with 0 only once all that those workers hold is on two other machines of their site.
+So it waits for any of those workers that is down.")]
 pub struct Drain {
     /// A machine's name, or one worker's address
     worker: String,
@@ -140,9 +141,9 @@ Examples:
   freewheel forget node17
   freewheel forget south
 
-No data is deleted, and a worker that returns is welcomed back. One that is drained is forgotten unasked.
-Of one that runs on a new disk while blocks or its vote are missing, only the former disk is forgotten.
-Once most of the catalog's voters are forgotten, the cluster goes on from what etcd has, up to date or not.")]
+No data is deleted, and a worker that returns may rejoin. A drained worker needs no `forget`.
+If a worker runs on a new disk while blocks or its vote are missing, only its old disk is forgotten.
+Once most voters are forgotten, the cluster trusts what etcd has, even if that is out of date.")]
 pub struct Forget {
     /// A site's name, a machine's, or one worker's address
     workers: String,

@@ -32,9 +32,9 @@ use crate::{
 Examples:
   freewheel etcd --cluster /etc/freewheel/cluster.toml
   freewheel etcd --cluster /etc/freewheel/cluster.toml --replace     If it says so
-  freewheel etcd --cluster /etc/freewheel/cluster.toml --make-room   If `doctor` says that it is full
+  freewheel etcd --cluster /etc/freewheel/cluster.toml --make-room   If it is full
 
-On an empty folder it joins the etcd that is running, and catches up, or founds one with other empty members.
+On an empty folder it joins the running etcd, or founds one with other empty members.
 The process becomes etcd, which must be installed. In a cluster with gateways it stays beside etcd,
 and takes its calls to the other members through them.")]
 pub struct Etcd {

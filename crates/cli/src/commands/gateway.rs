@@ -29,7 +29,7 @@ const REREAD_GAP: Duration = Duration::from_secs(1);
 Examples:
   freewheel gateway --cluster /etc/freewheel/cluster.toml --site north
 
-It passes TLS on unopened, and only to the workers and the member of etcd that the file has at its site.
+It decrypts nothing, and leads only to its site's workers and member of etcd.
 It follows changes to those in the file. Of the credentials it needs only authority.pem.")]
 pub struct Gateway {
     /// The file that describes the sites

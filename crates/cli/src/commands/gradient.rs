@@ -34,12 +34,12 @@ use crate::{
 /// Find how heads, flows or a misfit depend on every cell of a steady layered model
 #[derive(clap::Args)]
 #[command(after_help = r#"Examples:
-  freewheel gradient valley.zarr --head 2000,500,2 --out well.zarr     Solves it here, with no service
-  freewheel gradient 17 --flow rivers --by pumping --out capture.tif   The part of any well's water that rivers give
+  freewheel gradient valley.zarr --head 2000,500,2 --out well.zarr     Solves it on this machine
+  freewheel gradient 17 --flow rivers --by pumping --out capture.tif   A capture map
   freewheel gradient 17 --of observed.json --out misfit.zarr
-  freewheel gradient 17 --of observed.json --each --out rows.zarr      Writes rows-0.zarr, rows-1.zarr and so on
+  freewheel gradient 17 --of observed.json --each --out rows.zarr      Writes rows-0.zarr and so on
 
-The file has heads, flows or both. Each adds weight × value, or if it was observed, (weight × (value − observed))²:
+Each head or flow in the file adds weight × value, or (weight × (value − observed))²:
   {"heads": [{"x": 2000, "y": 500, "layer": 2, "observed": 21.4, "weight": 10}],
    "flows": [{"boundary": "rivers", "x": [0, 1500], "observed": -900, "weight": 0.01}]}
 

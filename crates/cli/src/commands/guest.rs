@@ -27,7 +27,7 @@ Examples:
   freewheel guest --cluster cluster.toml --site north
   freewheel guest --join 10.1.0.5:7700,10.1.0.6:7700 --credentials keys/
 
-It needs only authority.pem, guest.pem and guest.key; `freewheel authority --guests` makes the last two.
+It needs only authority.pem, and the guest.pem and guest.key of `freewheel authority --guests`.
 On SIGTERM it deletes its folder and exits with 0. To kill it is safe too.")]
 pub struct Guest {
     /// The file that describes the sites. It need not name this machine

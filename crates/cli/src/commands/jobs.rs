@@ -34,9 +34,9 @@ const PATIENCE_FOR_GUESTS: Duration = Duration::from_secs(1);
 #[command(after_help = "\
 Examples:
   freewheel submit basin --wait
-  freewheel submit basin --night 2 --from-job last --keep-last 7   Start from last night's heads, and keep a week's
+  freewheel submit basin --night 2 --from-job last --keep-last 7   Keeps a week's results
   freewheel submit valley --rhs b.npy --key 2027-01-04      With a key, it is safe to run twice
-  freewheel submit valley --stresses tonight.zarr --wait    Another night's recharge, wells and boundaries
+  freewheel submit valley --stresses tonight.zarr --wait    New recharge, wells and boundaries
   freewheel submit basin --edits wells.json --from-job 17   The workers apply the edits
 
 With --wait the exit status is 0 if certified and 3 if not. Ctrl-C stops the waiting, not the job.")]

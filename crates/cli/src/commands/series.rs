@@ -41,8 +41,8 @@ Such a model is also observed by {"x": 500, "y": 900, "layer": 2}, {"table": "ob
 {"flow": "rivers", "system": "main"}. If it has times, each scenario takes all of its steps.
 With "keep_only_observed": true, a cluster keeps nothing else of each result.
 
-A cluster sees a series to its end, whatever becomes of this command, and the same command collects it.
-Steps with --discard wait for the command, and spare their origin and their last step.
+A cluster finishes a series even if this command dies. Run the same command again to collect it.
+Steps with --discard wait for the command. Their starting job and their last step are kept.
 The exit status is 0 if every job is certified and could be read, and 3 if not."#)]
 pub struct Series {
     /// The model's name or number. With --here, what `solve` takes
@@ -65,7 +65,7 @@ pub struct Series {
     /// Write a row for each member, with its outcome and the values that are observed
     #[arg(long, value_name = "FILE.CSV")]
     table: Option<PathBuf>,
-    /// Return once the cluster has undertaken the series. `freewheel batches` follows it
+    /// Return once the cluster has accepted the series. `freewheel batches` follows it
     #[arg(long, conflicts_with_all = ["here", "table", "out", "discard"])]
     detach: bool,
     #[command(flatten)]

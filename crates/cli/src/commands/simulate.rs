@@ -41,9 +41,9 @@ Examples:
   freewheel simulate /data/days.zarr --statistics year --out /data/yearly.zarr
 
 docs/models.md lists the variables. --out writes 0.npy, 1.npy and so on, by y, then x, then layer.
-If it ends in .zarr, the workers write one store there, which xarray opens once the last step is in it.
-A cluster takes the time steps by itself, so Ctrl-C stops only the following. See `freewheel simulations`.
-Run again, it follows again, or goes on where it stopped: --discard spares the last step.
+If it ends in .zarr, the workers write one store, which opens once it has the last step.
+A cluster takes the time steps by itself, even after Ctrl-C. See `freewheel simulations`.
+Run the same command again to follow or resume them. --discard keeps the last step.
 If times have been appended to the store, it solves only those.
 The exit status is 0 if every step is certified and 3 if not.")]
 #[command(mut_arg("x0", |it| it.hide(true)))]
@@ -62,7 +62,7 @@ pub struct Simulate {
     // 10.0 MB without, in one run each on a busy machine (journal/zarr-windows.md).
     #[arg(long, conflicts_with = "here")]
     send: bool,
-    /// Return as soon as the cluster has undertaken the time steps
+    /// Return as soon as the cluster has accepted the time steps
     #[arg(long, conflicts_with_all = ["here", "send", "out", "discard", "also", "zones"])]
     detach: bool,
     /// Start from this certified job's heads, and not from the store's initial_head

@@ -15,9 +15,10 @@ use crate::{
 Examples:
   freewheel import valley/ valley.zarr
   freewheel simulate valley.zarr --here    With a certificate of the nonlinear equations
-  freewheel import voronoi/ mesh/          A steady model on DISV or DISU, for `freewheel solve mesh/`
+  freewheel import voronoi/ mesh/          A steady DISV or DISU model, for `freewheel solve`
 
-MODFLOW's own library reads the model, in a temporary copy of the folder. What a layered model cannot say is refused by name.")]
+MODFLOW's own library reads the model, in a temporary copy of the folder.
+Unsupported packages and options are refused by name.")]
 pub struct Import {
     #[command(flatten)]
     simulation: Simulation,

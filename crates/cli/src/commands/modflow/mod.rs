@@ -24,8 +24,9 @@ Examples:
   freewheel modflow valley/                 Leaves the files that `mf6` would
   freewheel modflow valley/ --on-cluster    MODFLOW runs here, and a cluster does its solves
 
-Each linear solve is certified to the INNER_RCLOSE of the IMS file. The outer iteration and its closure are MODFLOW's own.
-Exit status: 0 certified, 2 bad input, 3 some time step did not converge or its last solve is not certified.")]
+Each linear solve is certified to the INNER_RCLOSE of the IMS file.
+The outer iteration and its closure are MODFLOW's own.
+Exit status: 0 certified, 2 bad input, 3 a time step did not converge or is not certified.")]
 pub struct Modflow {
     #[command(flatten)]
     simulation: Simulation,

@@ -41,7 +41,7 @@ pub struct JobOptions {
     /// The share of compute for status reports, checkpoints and noticing a stall [default: 0.0125]
     #[arg(long, value_name = "SHARE")]
     status_share: Option<f64>,
-    /// Use this method and no other [default: the boldest that works]
+    /// Use this method and no other [default: the fastest that works]
     // Off by default: see `JobRequest::method` in crates/wire/src/json/request.rs.
     #[arg(long, value_parser = PossibleValuesParser::new(Method::ALL.map(listed)).try_map(|name| name.parse::<Method>()))]
     method: Option<Method>,
