@@ -1,5 +1,6 @@
 """The models of bench/real_ground: their windows, their rivers, and the balance that checks their heads."""
 
+import subprocess
 from dataclasses import replace
 
 import numpy as np
@@ -7,7 +8,7 @@ import pytest
 import xarray as xr
 
 from basin import Window
-from real_ground import RECIPES, RealGround, balance, interval, store
+from real_ground import RECIPES, RealGround, balance, interval, modflow, store
 from real_ground.drainage import Drainage
 from real_ground.model import overlap, squares
 from real_ground.recipes import STRESSES
@@ -158,3 +159,14 @@ def test_a_place_that_held_up_a_billion_cells_is_certified_in_two_blocks(tmp_pat
     ).to_zarr(tmp_path / "window.zarr", write_empty_chunks=True)
     job = freewheel("solve", tmp_path / "window.zarr", "--blocks", 2, "--time-limit", 120, "--json").json()
     assert (job["certified"], job["method"]) == (True, "nonlinear-tiers")
+
+
+@pytest.mark.parametrize("region", RECIPES)
+@pytest.mark.parametrize("confined", [False, True])
+def test_modflow_is_given_the_same_equations(tmp_path, libmf6, region, confined):
+    model = RealGround(region, 1e4, confined=confined)
+    modflow.write(model, tmp_path, closure=1e-5)
+    subprocess.run(["mf6"], cwd=tmp_path, check=True, capture_output=True)
+    # Its wells fail along a smooth curve, and not a straight line.
+    [heads] = modflow.saved_heads(model, tmp_path)
+    assert balance.relative_residual(model, heads) < (1e-8 if confined else 1e-4)

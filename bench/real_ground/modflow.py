@@ -1,4 +1,4 @@
-"""A confined model's time steps as the input of MODFLOW 6. The files are binary, and written here since FloPy takes minutes."""
+"""A steady model, or a confined one's time steps, as the input of MODFLOW 6. The files are binary, and written here since FloPy takes minutes."""
 
 import struct
 from dataclasses import replace
@@ -8,17 +8,28 @@ import numpy as np
 
 from . import balance
 from .fields import Array
+from .model import RealGround
 from .recipes import Variables
 from .steps import Steps
 
 HEADER = struct.Struct("<2i2d16s3i")
 """Of each layer of a binary array."""
+DAMPING = [
+    *(f"UNDER_RELAXATION{it}" for it in (" DBD", "_THETA 0.5", "_KAPPA 0.05", "_GAMMA 0.3")),
+    *(f"BACKTRACKING_{it}" for it in ("NUMBER 10", "TOLERANCE 1.1", "REDUCTION_FACTOR 0.2", "RESIDUAL_LIMIT 100")),
+]
+"""For a water table: the best of a dozen settings. With less it diverges."""
 
 
-def write(steps: Steps, initial_heads: Array, folder: Path, closure: float) -> None:
-    """Each step is a stress period, and only a new month has lists. The heads of the last two steps are saved."""
-    model, (height, width, layers) = steps.model, steps.model.shape
-    variables = replace(model, month=1).variables(model.whole)
+def write(
+    model: RealGround, folder: Path, closure: float, steps: Steps | None = None, initial_heads: Array | None = None
+) -> None:
+    """Each step is a stress period, and only a new month has lists. The heads of the last two steps are saved.
+
+    Without initial heads it starts from the land's surface.
+    """
+    (height, width, layers), days = model.shape, steps.days if steps else [1]
+    variables = (replace(model, month=1) if steps else model).variables(model.whole)
     packages: list[str] = []
 
     def file(kind: str, name: str = "", /, **blocks: list[str]) -> None:
@@ -41,17 +52,20 @@ def write(steps: Steps, initial_heads: Array, folder: Path, closure: float) -> N
     grid = [f"{name}\nCONSTANT {float(side)!r}" for name, side in zip(("delr", "delc"), sides)]
     grid += [array("top", variables["top"]), array("botm", variables["bottom"])]
     package("dis", options=["NOGRB"], dimensions=shape, griddata=[*grid, array("idomain", variables["active"], "i4")])
-    flow = ["icelltype\nCONSTANT 0", array("k", variables["k"]), array("k33", variables["k_vertical"])]
-    package("npf", griddata=flow)
-    package("ic", griddata=[array("strt", np.moveaxis(np.nan_to_num(initial_heads).reshape(model.shape), -1, 0))])
-    storage = ["iconvert\nCONSTANT 0", array("ss", balance.specific_storage(model, variables))]
-    package("sto", griddata=storage, **{"period 1": ["TRANSIENT"]})
-    package("oc", options=["HEAD FILEOUT m.hds"], **{f"period {steps.count - 1}": ["SAVE HEAD ALL"]})
+    flow = [array("k", variables["k"]), array("k33", variables["k_vertical"])]
+    package("npf", griddata=[f"icelltype\nCONSTANT {int(not model.confined)}", *flow])
+    start = variables["top"] if initial_heads is None else np.moveaxis(initial_heads.reshape(model.shape), -1, 0)
+    package("ic", griddata=[array("strt", np.nan_to_num(start))])
+    if steps:
+        storage = ["iconvert\nCONSTANT 0", array("ss", balance.specific_storage(model, variables))]
+        package("sto", griddata=storage, **{"period 1": ["TRANSIENT"]})
+    package("oc", options=["HEAD FILEOUT m.hds"], **{f"period {max(len(days) - 1, 1)}": ["SAVE HEAD ALL"]})
 
     periods: dict[tuple[str, str], dict[str, list[str]]] = {}
     longest: dict[tuple[str, str], int] = {}
-    for step in np.flatnonzero(np.diff(steps.months, prepend=0)):
-        stresses = replace(model, month=int(steps.months[step])).variables(model.whole) if step else variables
+    months = steps.months if steps else [1]
+    for step in np.flatnonzero(np.diff(months, prepend=0)):
+        stresses = replace(model, month=int(months[step])).variables(model.whole) if step else variables
         for key, rows in lists(stresses, model.recipe.pumped_layer).items():
             if len(rows) and (step == 0 or key[0] in ("rch", "wel", "riv", "evt")):
                 rows.tofile(folder / (name := f"{key[1]}-{step}.bin"))
@@ -59,16 +73,19 @@ def write(steps: Steps, initial_heads: Array, folder: Path, closure: float) -> N
                 longest[key] = max(longest.get(key, 0), len(rows))
     for (kind, name), blocks in periods.items():
         dimensions = [f"MAXBOUND {longest[kind, name]}", *["NSEG 1"] * (kind == "evt")]
-        package(kind, name, dimensions=dimensions, **blocks)
+        failing = [f"AUTO_FLOW_REDUCE {balance.FAILING}"] * (kind == "wel" and not model.confined)
+        package(kind, name, options=failing, dimensions=dimensions, **blocks)
 
-    file("nam", packages=packages)
-    file("tdis", dimensions=[f"NPER {steps.count}"], perioddata=[f"{days} 1 1" for days in steps.days])
-    linear = ["INNER_MAXIMUM 100", f"INNER_DVCLOSE {closure}", f"INNER_RCLOSE {100 * closure}"]
+    file("nam", options=["NEWTON UNDER_RELAXATION"] * (not model.confined), packages=packages)
+    file("tdis", dimensions=[f"NPER {len(days)}"], perioddata=[f"{it} 1 1" for it in days])
+    # A steady solve has many drains to turn off, and gains little by solving well before it has.
+    linear = [f"INNER_MAXIMUM {100 if steps else 20}", f"INNER_DVCLOSE {closure}", f"INNER_RCLOSE {100 * closure}"]
+    method, relaxation = ("CG", 0.97) if model.confined else ("BICGSTAB", 0)
     file(
         "ims",
-        options=["COMPLEXITY SIMPLE"],
-        nonlinear=[f"OUTER_DVCLOSE {closure}", "OUTER_MAXIMUM 500"],
-        linear=[*linear, "LINEAR_ACCELERATION CG", "RELAXATION_FACTOR 0.97"],
+        options=["COMPLEXITY SIMPLE", *["PRINT_OPTION SUMMARY"] * (not steps)],
+        nonlinear=[f"OUTER_DVCLOSE {closure}", "OUTER_MAXIMUM 500", *DAMPING * (not model.confined)],
+        linear=[*linear, f"LINEAR_ACCELERATION {method}", f"RELAXATION_FACTOR {relaxation}"],
     )
     solution = {"exchanges": [], "solutiongroup 1": ["IMS6 m.ims m"]}
     file("nam", "mfsim", options=["NOCHECK"], timing=["TDIS6 m.tdis"], models=["GWF6 m.nam m"], **solution)
@@ -104,8 +121,8 @@ def lists(variables: Variables, pumped_layer: int) -> dict[tuple[str, str], Arra
     }
 
 
-def saved_heads(steps: Steps, folder: Path) -> Array:
-    """Those of the last two steps, by [step, row, column, layer]."""
-    height, width, layers = steps.model.shape
+def saved_heads(model: RealGround, folder: Path) -> Array:
+    """By [step, row, column, layer]."""
+    height, width, layers = model.shape
     records = np.fromfile(folder / "m.hds", [("header", f"V{HEADER.size}"), ("heads", "f8", (height, width))])
-    return np.moveaxis(records["heads"].reshape(2, layers, height, width), 1, -1)
+    return np.moveaxis(records["heads"].reshape(-1, layers, height, width), 1, -1)
