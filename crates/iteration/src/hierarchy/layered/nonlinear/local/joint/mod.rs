@@ -30,9 +30,7 @@ use crate::{
     hierarchy::Letter,
 };
 
-/// A search goes so far, and so much further if its body is so many spells old and has not cured the stall.
-const REACH: f64 = 2.0;
-const FURTHER: f64 = 1.5;
+/// A body grows if it is so many spells old and has not cured the stall.
 const LEAST_AGE: u32 = 3;
 /// A body is not solved further than to this part of the block's residual.
 const NEGLIGIBLE: f64 = 0.1;
@@ -223,8 +221,7 @@ impl Joints {
             let former = self.bodies.iter().find(|body| body.has_in_core(seed));
             let is_new = former.is_some_and(|body| body.age < LEAST_AGE);
             if begun < MOST_SEARCHES && !is_sought && !is_new && !self.is_a_seniors(system, seed) {
-                let reach = former.map_or(REACH, |body| body.reach + FURTHER);
-                self.advance(Search::new(seed, reach), system, x);
+                self.advance(Search::new(seed, former.map_or(0, |body| body.growth + 1)), system, x);
                 begun += 1;
             }
         }

@@ -2,6 +2,9 @@
 //!
 //! What a change of head does to a column far away, and that column does in return, dies away through running drains and on steep
 //! faces. The *distance* between them is the number of times that it falls by e, on the way where that is least.
+//!
+//! But a film feeds the pond below it and feels nothing in return. The tier above may stir such films, and so keep the pond from rest.
+//! So a body that has not cured its stall *grows*, over any ground, until that tier's errors are too far away to matter.
 
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
@@ -22,6 +25,11 @@ use super::{
 const SIDE: u32 = 16;
 /// A body has at most so many rows.
 const MOST_ROWS: usize = 1 << 16;
+/// A search goes so far, and so much further with each growth.
+const REACH: f64 = 2.0;
+const FURTHER: f64 = 1.5;
+/// After the first growth no step to the next column is longer than this, and each later one halves that.
+const LONGEST_STEP: f64 = 0.25;
 /// It must end by itself within this distance, and its core reaches this part of the way.
 const LEAST_REACH: f64 = 1.0;
 const CORE: f64 = 0.6;
@@ -33,7 +41,8 @@ pub(super) type Square = (Option<usize>, Place);
 
 pub(super) struct Search {
     pub seed: Place,
-    reach: f64,
+    /// How many bodies there have failed to cure the stall.
+    growth: u32,
     stacks: BTreeMap<Place, Stack>,
     asked: BTreeSet<Square>,
     pub awaited: BTreeSet<Square>,
@@ -63,9 +72,9 @@ pub(super) fn places_in(squares: impl Iterator<Item = Place>) -> Vec<Place> {
 }
 
 impl Search {
-    pub fn new(seed: Place, reach: f64) -> Self {
+    pub fn new(seed: Place, growth: u32) -> Self {
         let (stacks, asked, awaited, reached) = Default::default();
-        Self { seed, reach, stacks, asked, awaited, ahead: [1; 2], reached }
+        Self { seed, growth, stacks, asked, awaited, ahead: [1; 2], reached }
     }
 
     /// Takes what a neighbour has sent for some squares.
@@ -100,7 +109,7 @@ impl Search {
             let heads = Stack::join(&free, &rim, &mut flows.excerpt);
             flows.read(&heads);
             flows.evaluate();
-            let (distances, mut reach) = distances(flows, seed + 1, self.reach);
+            let (distances, mut reach) = distances(flows, seed + 1, self.growth);
             missed.clear();
             for (stack, &distance) in rim.iter().zip(&distances[free.len() + 1..]).filter(|it| it.1.is_finite()) {
                 for place in lacking(stack) {
@@ -153,7 +162,7 @@ impl Search {
         rim.sort_unstable_by_key(|it| it.place);
         let core = within(CORE * reach);
         let (free, is_core): (Vec<_>, _) = numbers().filter(|&k| solved[k]).map(|k| (stacks[k - 1], core[k])).unzip();
-        Body::new(self.seed, self.reach, [&free, &rim], is_core, flows.excerpt.is_upstream)
+        Body::new(self.seed, self.growth, [&free, &rim], is_core, flows.excerpt.is_upstream)
     }
 }
 
@@ -182,8 +191,10 @@ fn corner(place: Place) -> Place {
     place.map(|it| it / SIDE * SIDE)
 }
 
-/// From the `seed` to each column that is within `reach`, by Dijkstra's method. Also returns how far the most rows allow.
-fn distances(flows: &Flows, seed: usize, reach: f64) -> (Vec<f64>, f64) {
+/// From the `seed` to each column that is within reach, by Dijkstra's method. Also returns how far the most rows allow.
+fn distances(flows: &Flows, seed: usize, growth: u32) -> (Vec<f64>, f64) {
+    let reach = REACH + FURTHER * f64::from(growth);
+    let longest = growth.checked_sub(1).map_or(f64::INFINITY, |more| LONGEST_STEP * 0.5_f64.powf(more.into()));
     let (columns, mut rows) = (&flows.excerpt.columns, 0);
     let (mut distances, mut queue) = (vec![f64::INFINITY; columns.len()], BinaryHeap::from([(!0_u64, seed)]));
     while let Some((key, column)) = queue.pop() {
@@ -197,11 +208,11 @@ fn distances(flows: &Flows, seed: usize, reach: f64) -> (Vec<f64>, f64) {
         if !flows.excerpt.free_columns.contains(&column) {
             continue;
         }
-        let onward = distance + decay(flows, column);
+        let decay = decay(flows, column);
         for (side, other) in columns[column].beside.into_iter().enumerate().filter(|it| it.1 != NOBODY) {
             let of_layers = columns[column].rows().map(|i| pulls(flows, i, side));
             let [one, another] = of_layers.fold([0.0; 2], |sums, it| [sums[0] + it[0], sums[1] + it[1]]);
-            let further = onward + (one / another).ln().abs();
+            let further = distance + (decay + (one / another).ln().abs()).min(longest);
             if further <= reach && distances[other as usize].is_infinite() {
                 queue.push((!further.to_bits(), other as usize));
             }

@@ -42,7 +42,7 @@ struct Cell {
 struct Stretch {
     /// In the last spell.
     stir: Option<f64>,
-    /// For how many spells running it has stalled, and how often that has been reported.
+    /// In how many more spells it has stalled than not, and how often that has been reported.
     stalls: u32,
     reports: u32,
 }
@@ -122,7 +122,9 @@ impl Watch {
             let rounding = f64::EPSILON * cells.iter().map(|cell| cell.conductance * cell.former.abs()).sum::<f64>();
             let stir = sum(cells) / sweeps;
             let is_slow = it.stir.replace(stir).is_some_and(|before| stir > SLOW * before);
-            it.stalls = if is_slow && stir > (least / sweeps).max(FLOOR * rounding) { it.stalls + 1 } else { 0 };
+            let stalls = is_slow && stir > (least / sweeps).max(FLOOR * rounding);
+            // A stir that wanders has good spells too, so one of those makes up for only one stall.
+            it.stalls = if stalls { it.stalls + 1 } else { it.stalls.saturating_sub(1) };
             let worst = cells.iter().max_by(|a, b| a.stir.total_cmp(&b.stir)).expect("a stretch has cells");
             if it.stalls > patience + it.reports + u32::from(worst.is_junior) {
                 (it.stalls, it.reports) = (0, it.reports + 1);
