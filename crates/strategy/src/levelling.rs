@@ -22,6 +22,8 @@ const LEAST_RELIEF: f64 = 10.0;
 const MOST_CALMINGS: usize = 4;
 /// A run with a smaller relative residual is left to finish, for as long as it gains.
 const NEARLY_SOLVED: f64 = 1e-6;
+/// So is one that has made fewer sweeps than hard ground may well need. A large model's first snapshot comes long before that.
+const AMPLE_SWEEPS: f64 = 100.0;
 const MOST_SURVEYS: u8 = 100;
 /// After so many, a budget that stays open is left to the methods.
 const MOST_FOR_BUDGETS: u8 = 16;
@@ -147,6 +149,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
         // A pond that drains over a ridge does so ever more slowly, and the tiers' snapshots are too far apart to wait for a second.
         let may_be_draining = self.stage.method == Method::NonlinearTiers
             && self.findings.levelling.is_none()
+            && self.live.sweeps >= AMPLE_SWEEPS
             && residual.relative() > NEARLY_SOLVED;
         let is_stuck = may_be_draining || self.findings.best.is_some_and(|best| residual.norm > best.norm / 2.0);
         // Blocks that each have all of a pond in their patches may each be at rest, at levels of their own.
