@@ -45,7 +45,6 @@ These were seen or read, were not tried further, and have no page:
 - `ledger.rs` had a wait with no limit, which we did not look at again.
 - No Python test has a model move back by default, nor a site return after a simulation has left it.
 - A coupled step with no flows at all is not certified, though `simulate` certifies it.
-- A job that runs out of time may have taken no snapshot, and so has no vector to offer. That was seen on N708's second night in 30 s, and on N959 in 130. It may be new.
 
 ## What the fixes since `c0bd6c09` cost
 

@@ -36,11 +36,16 @@ impl Coordinator {
             run.timing.named_share(now, &options).or(run.job.strategy.is_in_doubt().then_some(TROUBLED_STATUS_SHARE));
         let checkpoint_interval = checkpoint_interval(self.checkpoint_interval, options.time_limit_s);
         let due = run.timing.purpose(now, &run.progress, target.norm, lead_s, status_share, checkpoint_interval);
+        let is_last_chance = options.time_limit_s.filter(|_| status_share != Some(0.0)).is_some_and(|limit| {
+            run.timing.is_last_chance(now, &run.progress, lead_s, run.seconds_left(now, limit), limit)
+        });
         let purpose = match (subject, due) {
             (Subject::Guess | Subject::Centre | Subject::Matrix, _) => Purpose::Status,
             _ if run.job.strategy.has_stepped() => Purpose::Finish,
             (_, Some(Purpose::Finish)) if !target.is_known => Purpose::Status,
-            (_, None | Some(Purpose::Status)) if run.job.strategy.wants_checkpoint() => Purpose::Checkpoint,
+            (_, None | Some(Purpose::Status)) if is_last_chance || run.job.strategy.wants_checkpoint() => {
+                Purpose::Checkpoint
+            }
             (_, due) => due?,
         };
         if !run.has_room_for(purpose, criterion) || is_draft && purpose != Purpose::Finish {

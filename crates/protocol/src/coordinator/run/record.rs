@@ -1,5 +1,6 @@
 //! Keeping a running job's record true.
 
+use super::Run;
 use crate::{
     JobId, JobRecord, JobState, Time,
     coordinator::{
@@ -12,6 +13,12 @@ use crate::{
 
 /// A run that began while its right-hand side was being made is charged for that with at most this share of its time limit.
 const SHARE_OF_LIMIT: f64 = 0.1;
+
+impl Run {
+    pub fn seconds_left(&self, now: Time, limit_s: f64) -> f64 {
+        limit_s - (self.elapsed_s(now) - (self.job.head_start_s - SHARE_OF_LIMIT * limit_s).max(0.0))
+    }
+}
 
 impl Coordinator {
     pub(super) fn keep_record(&mut self, now: Time, id: JobId, sites: &Sites) {
@@ -36,8 +43,7 @@ impl Coordinator {
         // Whatever a job does takes as many times longer as there are jobs to share the workers.
         run.job.stuck_after = run.job.stuck_after.max(STUCK * sharers);
         let job = &self.ledger.wanted.jobs[&run.order.job];
-        let charged_s = |limit: f64| run.elapsed_s(now) - (run.job.head_start_s - SHARE_OF_LIMIT * limit).max(0.0);
-        if let Some(limit) = job.options.time_limit_s.filter(|&limit| charged_s(limit) >= limit) {
+        if let Some(limit) = job.options.time_limit_s.filter(|&limit| run.seconds_left(now, limit) <= 0.0) {
             return self.steer(now, id, |strategy| strategy.give_up(format!("the time limit of {limit} s ran out")));
         }
         if run.progress.mutuality.is_broken(&run.layout) {

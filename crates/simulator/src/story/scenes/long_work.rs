@@ -2,7 +2,8 @@
 
 use std::{rc::Rc, time::Duration};
 
-use freewheel_protocol::{JobOptions, Reply, Request};
+use freewheel_iteration::Method;
+use freewheel_protocol::{JobOptions, JobState, Reply, Request};
 
 use super::{order, play, problem, see_certified, submit, tells_of};
 use crate::{Order, Source};
@@ -37,6 +38,28 @@ fn a_night_keeps_its_run_and_its_time_limit_however_long_its_review_takes() {
             assert_eq!(client.ask(Request::KeepMaking(making.nonce)).await?, Ok(Reply::Done));
         }
         assert_eq!(see_certified(client, client.submit(model, &night).await?).await?.id, drafted);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_job_whose_sweeps_are_long_has_a_vector_to_offer_when_its_time_runs_out() {
+    play(0..3, &[2, 2], async |simulation, client, _| {
+        let basin = problem(simulation, "basin:side=24,seed=1", 8);
+        client.load(&basin).await?;
+        simulation.world().calm_from = Duration::from_secs(3000);
+        simulation.world().fleet.task = Duration::from_millis(500);
+        let endless = order("endless", &basin);
+        let options = JobOptions { time_limit_s: Some(40.0), method: Some(Method::GaussSeidel), ..endless.options };
+        let mut job = submit(client, &Order { options, ..endless }).await?;
+        while !job.state.has_ended() {
+            job = client.watch(&job).await?.unwrap_or(job);
+        }
+        assert_eq!(
+            (job.state, job.message.is_some_and(|it| it.contains("time limit"))),
+            (JobState::NotCertified, true)
+        );
+        assert!(job.checkpoint.is_some());
         Ok(())
     });
 }
