@@ -11,9 +11,13 @@ const ROW_BYTES: f64 = 20.0;
 const ENTRY_BYTES: f64 = 12.0;
 /// A cell of a symmetric grid on disk, as an aquifer's tile or as stencils. Most methods expand that to rows in memory.
 const STENCIL_BYTES: f64 = 50.0;
-/// We reckon with one water table, which takes this much in each column of cells: in a tile, and as folded terms.
+/// Of that, a steady aquifer lacks what its cells store.
+const STORAGE_BYTES: f64 = 16.0;
+/// A water table and its boundaries take this much in each column of cells: in a tile, and as folded terms. Each further one
+/// takes the last.
 const TABLE_COLUMN_BYTES: f64 = 100.0;
 const FOLDED_COLUMN_BYTES: f64 = 240.0;
+const FURTHER_TABLE_BYTES: f64 = 32.0;
 /// A cell under the tiers of a grid, which expand nothing: its tile and its vectors, and each of the slots that a frame has for it.
 const CELL_BYTES: f64 = 65.0;
 const SLOT_BYTES: f64 = 55.0;
@@ -127,7 +131,13 @@ impl<'a> Footprint<'a> {
         let terms = if origin.is_some() { TABLE_COLUMN_BYTES } else { FOLDED_COLUMN_BYTES };
         let terms = if nonlinear.is_some() { terms } else { 0.0 };
         let tiled = self.layout.any_grid().filter(|_| *symmetric);
-        let row_bytes = tiled.map_or(self.row_bytes(), |grid| STENCIL_BYTES + terms / self.cells_in_a_column(grid));
+        let is_steady = nonlinear.is_some() && origin.as_ref().is_some_and(|origin| origin.step.is_none());
+        let in_tile = |grid: Grid| {
+            let tables = f64::from(self.layout.legend.bulk.tables.saturating_sub(1)) / f64::from(grid.layers);
+            let more = if is_steady { FURTHER_TABLE_BYTES * tables - STORAGE_BYTES } else { 0.0 };
+            STENCIL_BYTES + more + terms / self.cells_in_a_column(grid)
+        };
+        let row_bytes = tiled.map_or(self.row_bytes(), in_tile);
         (self.stored_rows(block) * row_bytes) as u64
     }
 

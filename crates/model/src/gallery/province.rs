@@ -73,7 +73,7 @@ impl Province {
         Some(match name {
             "active" => {
                 let column = |remoteness: f64| REACH.map(|reach| f64::from(remoteness < reach));
-                self.remoteness(window).into_iter().flat_map(column).collect()
+                Vec::from_iter(self.remoteness(window).into_iter().map(column)).into_flattened()
             }
             "top" => self.surface(window).into_iter().map(|surface| surface.height).collect(),
             "bottom" => self.bottoms(window),

@@ -32,7 +32,7 @@ const KEPT_BITS: u64 = u64::MAX << 22;
 /// Added to each difference, so that those of either sign are near each other and pack well.
 const BIAS: u64 = 1 << 63;
 /// The memory for bases, sent and received, for each core.
-const BYTES: usize = 96 << 20;
+const BYTES: usize = 128 << 20;
 /// Its job may have been cancelled.
 const LIFETIME: Duration = Duration::from_secs(120);
 
