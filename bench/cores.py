@@ -5,9 +5,12 @@ import os
 
 
 def on_all_cores(work, pieces, processes=None):
-    """`work` of each piece. The processes are forked, so it may be a closure, and its arrays are shared and not copied."""
+    """`work` of each piece. The processes are forked, so it may be a closure, and its arrays are shared and not copied.
+
+    Within such work, all the cores are taken, so it uses one.
+    """
     processes = min(processes or len(os.sched_getaffinity(0)), len(pieces))
-    if processes == 1:
+    if processes <= 1 or multiprocessing.current_process().daemon:
         return list(map(work, pieces))
     with multiprocessing.get_context("fork").Pool(processes, _adopt, [work]) as pool:
         results = pool.map(_do, pieces, chunksize=1)

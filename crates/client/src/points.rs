@@ -166,7 +166,16 @@ async fn search<T: Clone, F: Future<Output = Result<Vec<(usize, T)>>>>(
         let (candidates, find) = (&unknowns[first..end], &find);
         async move { Ok::<_, Error>((first, find(block, candidates.to_vec()).await?)) }
     };
-    let searches: Vec<_> = layout.block_ids().map(search).collect();
+    // A tile's span holds whole rows of the grid, so on a wide one most blocks that it suggests are far to the side.
+    let columns = layout.grid.map(|grid| {
+        let columns = unknowns.iter().map(|&unknown| grid.cell(unknown).1);
+        columns.fold((u32::MAX, 0), |(first, last), column| (first.min(column), last.max(column)))
+    });
+    let is_near = |&block: &BlockId| {
+        let both = columns.zip(layout.tile(block));
+        both.is_none_or(|((first, last), (_, tile))| tile.columns.start <= last && first < tile.columns.end)
+    };
+    let searches: Vec<_> = layout.block_ids().filter(is_near).map(search).collect();
     let mut searches = stream::iter(searches).buffer_unordered(blocks_at_once());
     let mut all = vec![None; order.len()];
     while let Some((first, found)) = searches.try_next().await? {

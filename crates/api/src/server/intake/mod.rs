@@ -46,6 +46,7 @@ impl Intake {
 
     /// One try at what a user has posted. It is for their client to try again.
     pub async fn take_request(self, request: JobRequest) -> Result<Job> {
+        tracing::debug!(target: "timeline", "took a request for a job");
         self.check_may_ask(&request).await?;
         self.take(request.into()).await
     }
