@@ -27,6 +27,9 @@ use crate::{Credentials, NodeOptions, Result, credentials::random, format::FORMA
 const NOTES: &str = "empty/";
 /// A waiting worker leaves its note again this often, in case etcd has been emptied.
 const NOTE_INTERVAL: Duration = Duration::from_secs(5);
+/// Each of a thousand workers looks this seldom once it has waited long, or etcd would have no time for the command.
+const LONGEST_GAP: Duration = Duration::from_secs(2);
+const WAIT_PER_GAP: u32 = 10;
 const WHY: &str = "this worker waits, since etcd holds no cluster. To begin a new one, run `freewheel init`, once. If etcd \
                    was lost, run `freewheel restore` instead";
 
@@ -54,7 +57,7 @@ pub(crate) async fn await_founding(options: &NodeOptions, worker: &Registration,
     let records = Records::new(credentials, etcd, prefix);
     let note = Bytes::from(serde_json::to_vec(worker).expect("it has a JSON form"));
     let leave_note = Transaction { writes: vec![(format!("{NOTES}{}", worker.id), Some(note))], ..while_empty() };
-    let (mut waiting, mut noted_at) = (None, None::<Instant>);
+    let (began, mut waiting, mut noted_at) = (Instant::now(), None, None::<Instant>);
     for tries in 0_u64.. {
         let is_note_due = noted_at.is_none_or(|at| at.elapsed() >= NOTE_INTERVAL);
         match records.attempt(&if is_note_due { leave_note.clone() } else { while_empty() }).await {
@@ -69,7 +72,7 @@ pub(crate) async fn await_founding(options: &NodeOptions, worker: &Registration,
             Err(error) if tries % 50 == 5 => tracing::warn!("waiting for etcd: {error}"),
             Err(_) => {}
         }
-        sleep(JOIN_GAP).await;
+        sleep((began.elapsed() / WAIT_PER_GAP).clamp(JOIN_GAP, LONGEST_GAP)).await;
     }
     roll_call::absentees(credentials, etcd).await.map(drop)
 }

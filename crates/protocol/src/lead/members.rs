@@ -1,13 +1,14 @@
 //! The workers of a site, and which of them can be relied on now.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
-use super::{Ailment, guests::Guests};
+use super::{Ailment, abdication::Comparison, guests::Guests};
 use crate::{
-    Contact, Incarnation, Term, Time, WorkerId,
+    Contact, Incarnation, StoreDistance, Term, Time, WorkerId,
     notice::{Bulletin, Profile},
     post::Post,
 };
@@ -17,6 +18,10 @@ const HEIRS: usize = 3;
 pub(super) const SLUGGISH: f64 = 0.45;
 /// One that holds such a post already gives it up only below this share. Sharing a core halves a worker's speed.
 const CRAWL: f64 = 0.28;
+/// So many give their lead a core's work, and a choice of where that is done.
+const MEMBERS_TO_CHOOSE_FROM: usize = 16;
+/// A lead with so many can relay while it runs a top.
+pub(super) const THREADS_FOR_A_LEAD: u16 = 4;
 
 #[derive(Default)]
 pub(super) struct Members {
@@ -210,25 +215,42 @@ impl Members {
     }
 
     /// Heirs are well and brisk, and on other machines than the lead if there are any. If the lead has no route out of the
-    /// site, the member that is its `way_out` goes before the others that are well.
+    /// site, the member that is its `way_out` goes before the others that are well. A large site's have threads enough, and
+    /// no member of etcd: that follows the coordinator with its leadership, so one fault would take both.
     pub fn bulletin(
         &self,
         site: &str,
         term: Term,
         lead: WorkerId,
         way_out: Option<WorkerId>,
-        should_go: impl FnOnce(bool) -> bool,
+        should_go: impl FnOnce(Comparison) -> bool,
     ) -> Bulletin {
         let brisk = self.brisk_speed();
         let is_sluggish = |profile: &Profile| profile.speed < SLUGGISH * brisk;
+        let is_large = self.alive.len() >= MEMBERS_TO_CHOOSE_FROM;
+        let handicap = |profile: &Profile| {
+            let threads = profile.threads.get().min(THREADS_FOR_A_LEAD);
+            is_large.then_some((Reverse(threads), profile.store_distance == StoreDistance::OnItsMachine))
+        };
 
         let mut heirs: Vec<_> = self.usable().filter(|&(id, _)| id != lead).collect();
-        heirs.sort_by_key(|(id, profile)| {
+        heirs.sort_by_cached_key(|(id, profile)| {
             let is_beside_the_lead = Some(profile.machine.as_str()) == self.machine_of(lead);
-            (self.aside.contains_key(id), Some(*id) != way_out, is_sluggish(profile), is_beside_the_lead)
+            (
+                self.aside.contains_key(id),
+                Some(*id) != way_out,
+                is_sluggish(profile),
+                is_beside_the_lead,
+                handicap(profile),
+            )
         });
         let abdicating = heirs.first().is_some_and(|(id, heir)| match self.usable_profile(lead) {
-            Some(own) => should_go(own.speed < CRAWL * brisk.min(heir.speed)) && !self.aside.contains_key(id),
+            Some(own) => {
+                // One that needs detours may have no way out, and would only hand the seat back.
+                let is_outclassed = handicap(heir) < handicap(own) && !is_sluggish(heir) && heir.detours.is_empty();
+                should_go(Comparison { is_sluggish: own.speed < CRAWL * brisk.min(heir.speed), is_outclassed })
+                    && !self.aside.contains_key(id)
+            }
             None => self.alive.contains_key(&lead),
         });
         let heirs = heirs.iter().take(HEIRS).map(|&(id, _)| id).collect();

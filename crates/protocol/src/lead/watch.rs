@@ -76,7 +76,9 @@ impl Lead {
             self.abdication.settle_in();
         }
         let crawls = self.quarantine.has(now, post.me(), Ailment::Crawling) && self.lateness.is_still_slow(post.me());
-        let should_go = |is_sluggish| self.abdication.is_due(now, is_sluggish, crawls || way_out.is_some());
+        let is_idle =
+            !self.is_busy() && self.silent_sites.is_empty() && self.casts.values().all(|cast| !cast.work.running);
+        let should_go = |comparison| self.abdication.is_due(now, comparison, is_idle, crawls || way_out.is_some());
         let bulletin = self.members.bulletin(&self.site, self.term, post.me(), way_out, should_go);
         let bulletin = share(&mut self.bulletin, bulletin);
         let short = Arc::new(Bulletin { members: Vec::new(), ..Bulletin::clone(&bulletin) });

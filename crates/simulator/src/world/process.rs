@@ -138,7 +138,11 @@ impl World {
 
     /// The store counts as the first site's, which so has most of the voters if there are two.
     fn store_distance(&self, node: Node) -> StoreDistance {
-        if self[node].site == 0 { StoreDistance::AtItsSite } else { StoreDistance::Unknown }
+        match self[node].site {
+            _ if self.store.neighbours.contains(&node) => StoreDistance::OnItsMachine,
+            0 => StoreDistance::AtItsSite,
+            _ => StoreDistance::Unknown,
+        }
     }
 
     /// As it would put itself on the roster.

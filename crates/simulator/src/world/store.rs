@@ -16,6 +16,8 @@ pub(crate) struct Store {
     pub set_aside: Option<MemoryStore>,
     /// Those that cannot reach a majority of its members, once for each fault that keeps them from it.
     pub out_of_reach: Vec<Node>,
+    /// Those that start from now on take it that their machine has one of its members.
+    pub neighbours: Vec<Node>,
     /// The chance that a transaction's outcome is unknown.
     pub doubt: f64,
     /// How often each has tried to take a seat.

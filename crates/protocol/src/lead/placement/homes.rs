@@ -9,12 +9,10 @@ use super::{
     loads::{Load, Loads, about_least, least},
     runs,
 };
-use crate::WorkerId;
+use crate::{WorkerId, lead::members::THREADS_FOR_A_LEAD};
 
 /// With so many blocks on each worker, a middle block's children are on one or two. Their shares would fill a link to any other.
 const BLOCKS_FOR_A_FAMILY: usize = 32;
-/// A lead with so many can relay while it runs a top.
-const THREADS_FOR_BOTH: f64 = 4.0;
 
 impl Placement {
     /// A unit that has lost its home goes to its standby, if it has one.
@@ -57,7 +55,8 @@ impl Placement {
         // A top is near nobody in particular, and takes the very best. But a large one's shares, which all pass through the
         // lead, would queue on any link to that.
         let choice = if self.roles.iter().any(|role| role.unit == unit && role.parent.is_none()) {
-            let can_bear_it = |&index: &usize| loads[index].is_lead && loads[index].threads >= THREADS_FOR_BOTH;
+            let can_bear_it =
+                |&index: &usize| loads[index].is_lead && loads[index].threads >= f64::from(THREADS_FOR_A_LEAD);
             brisk().find(can_bear_it).filter(|_| are_families_whole).or_else(|| loads.soonest(free, place.weight))
         } else if must_be_nearest {
             least(brisk(), |index| (along[index] - place.along).abs())

@@ -20,6 +20,7 @@ mod repeats;
 mod resting;
 mod restoring;
 mod runaways;
+mod seats;
 mod sickness;
 mod slowness;
 mod standbys;
