@@ -262,3 +262,15 @@ The last night was recomputed on 53 of the 54 machines, which is 98% of the plac
 - Early high bits cut what is sent at the end by more than half, but messages then take a quarter of the cores while blocks freeze. The tally's gain does not show in the snapshots' share.
 
 The run cost 96 core-hours. About 12 were wasted: NumPy gives the generator other bits under AVX-512, so the first load was rightly refused. `NPY_DISABLE_CPU_FEATURES="X86_V4 AVX512_ICL AVX512_SPR"` and `OPENBLAS_CORETYPE=Haswell` made the copies equal.
+
+## 7. Are 216 machines slower than 54?
+
+**Question:** the forecast gives 216 machines of two cores a warm night of 7 s, with a lead's thread 77% busy. It has no TCP, and its machines never pause. Does the relay drown on real ones, are quick suspicions safe there, and what does a destroyed machine cost? No job has run on over 63.
+
+## 8. Is real ground certified now?
+
+**Question:** the places of run 6 were cured in windows, and a status snapshot no longer starts a survey. Do the other 3,880 blocks hide more such places? Only a fleet holds them all.
+
+## 9. Do ten billion cells run?
+
+**Question:** by one machine's measurements they need 21 GB on each quick machine of 111. Are they admitted and certified, and how soon?
