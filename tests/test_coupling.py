@@ -264,6 +264,16 @@ def test_a_solve_is_not_true_while_an_observation_outside_the_window_moves(coupl
     assert aquifer.get_value("well_rate") == pytest.approx(-300 * (aquifer.get_value("observation_head") - 3), abs=0.1)
 
 
+def test_a_step_with_no_flows_is_certified_unless_a_relative_tolerance_is_named_as_in_a_simulation(couple):
+    model = xr.Dataset(coords={"layer": [1], "y": np.arange(50, 1000, 100), "x": np.arange(50, 6000, 100), "time": [1]})
+    model = model.assign(top=10.0, bottom=-10.0, k=5.0, initial_head=5.0, specific_storage=1e-3, recharge=0.0)
+    (aquifer := couple(model, rtol=None)).update()
+    assert_has_heads(aquifer, layered.solve(model), 0)
+    for solve in couple(model).update, lambda: layered.solve(model, **CLOSE):
+        with pytest.raises(NotCertified, match="an absolute tolerance of"):
+            solve()
+
+
 def settle(aquifer, rain, meanwhile=lambda: None):
     """One step under a soil whose roots take more from a high water table. Returns the recharge of each solve."""
     level, recharge, given = aquifer.get_value_ptr("water_table"), aquifer.get_value_ptr("recharge"), []

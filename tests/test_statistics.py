@@ -89,17 +89,24 @@ def mended(cluster, store, **options):
     """A simulation fails at its step 30. Returns the model that its store has then, with other times from there on."""
     first = pd.date_range("2023-12-21", periods=50)
     model = hillside(first[:30].append(pd.date_range("2024-01-21", periods=20, freq="2D")))
-    layered.save(model.assign(recharge=model.recharge.where(np.arange(50) != 30)).assign_coords(time=first), store)
+    flawed = model.assign(recharge=model.recharge.where(np.arange(50) != 30)).assign_coords(time=first)
+    layered.save(flawed, store, mode="w")
     with pytest.raises(Error, match="recharge"):
         layered.simulate(store, cluster, statistics="month", **options)
     layered.save(model, store, mode="w")
     return model
 
 
-@pytest.mark.xfail(strict=True, raises=Error, reason="N980: its marker has the steps that were planned")
-def test_a_store_of_statistics_goes_on_with_mended_times(connected, tmp_path):
-    model = mended(connected, store := tmp_path / "hillside-retimed.zarr", out=(out := tmp_path / "monthly.zarr"))
-    layered.simulate(store, connected, statistics="month", out=out)
+@pytest.mark.parametrize(("discard", "finished"), [(False, 0), (True, 0), (False, 20), (True, 20)])
+def test_a_store_of_statistics_goes_on_with_mended_times(connected, tmp_path, discard, finished):
+    store, out = tmp_path / f"hillside-retimed-{discard}-{finished}.zarr", tmp_path / "monthly.zarr"
+    if finished:
+        layered.save(hillside(pd.date_range("2023-12-21", periods=finished)), store)
+        layered.simulate(store, connected, statistics="month", out=out, discard=discard)
+    model = mended(connected, store, out=out, discard=discard)
+    with pytest.raises(BadInput, match="nothing is ever written over"):
+        layered.simulate(store, connected, statistics="month", keep=[3], out=out, discard=discard)
+    layered.simulate(store, connected, statistics="month", out=out, discard=discard)
     check(opened(out), expected(model, layered.solve(model)["head"], months_of(model)))
 
 

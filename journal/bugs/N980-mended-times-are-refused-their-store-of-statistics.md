@@ -1,6 +1,6 @@
 # N980 Mended times may be refused their store of statistics
 
-Status: open
+Status: fixed
 
 Found by: an independent test of statistics through time.
 
@@ -10,7 +10,8 @@ Tests: `tests/test_statistics.py::test_a_store_of_statistics_goes_on_with_mended
 
 **Cause.** The steps to keep follow from the times, so the mended simulation seemed to have other options. And step 0 took its date only from the times that were loaded.
 
-**Fixed in part.** A simulation with statistics that has stopped is compared only in its certified steps. Step 0 may take its date from the surveyed store.
+**Fix.** A simulation with statistics that has stopped is compared only in its certified steps. Step 0 may take its date from the surveyed store.
+An unfinished `--out X.zarr` was still refused if a later month no longer ended with the step that its marker had planned. Now only the states that it has begun must agree, in their steps and their times.
+That holds for an output that names statistics or has every variable, since no other's steps follow from the times.
 
-**What is left.** If a later month no longer ends with the step that was planned, an unfinished `--out X.zarr` is refused as existing. Its marker has a list of steps that the new one does not continue,
-though those that differ were never written. Nothing is lost: another name, or a `.nc`, goes on. With `--discard` the months are then in two stores.
+**Cost.** Where the plans differ, one look for each planned state.

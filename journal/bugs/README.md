@@ -27,12 +27,11 @@ The letter of an ID says which review reported it. The list of promises has IDs 
 
 | | Losses and wrong answers | Others |
 | --- | --- | --- |
-| A fix was built, and failed, was undone or is partial | | J8, J9, J91, N126, N707, N708, N719, N732, N742, N959, N980, T1406 |
+| A fix was built, and failed, was undone or is partial | | J8, J9, J91, N126, N707, N708, N719, N732, N742, N959, T1406 |
 | No time for a fix | | J89, N654, N757, N773, N800, N874 |
 | Nothing beyond what its page tells | | N430 |
 
 These were seen or read, were not tried further, and have no page:
-- `batches ID --table` after `series --detach` leaves out the values that the plan observes.
 - A dry column with a dry well gets a gradient by recharge of 0, and not NaN.
 - Under `NEWTON`, some closed basins that begin below their roots end with 3, though they have an answer.
 - A pond with a surplus of 1e-4 m³ a day stood at 3.4 to 10 m, by the guess. A later hollow can stay filled by a bisection's trial spills.
@@ -44,7 +43,6 @@ These were seen or read, were not tried further, and have no page:
 - The simulator's operator forgets lost voters unasked. Two tests of lone machines went with the old rule, and have no successor.
 - `ledger.rs` had a wait with no limit, which we did not look at again.
 - No Python test has a model move back by default, nor a site return after a simulation has left it.
-- A coupled step with no flows at all is not certified, though `simulate` certifies it.
 
 ## What the fixes since `c0bd6c09` cost
 

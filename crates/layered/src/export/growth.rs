@@ -8,7 +8,7 @@
 
 use std::collections::BTreeSet;
 
-use freewheel_model::{Hash, Result};
+use freewheel_model::{Error, Hash, Result};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
@@ -18,7 +18,11 @@ use super::{
     split,
     state::{State, file_of},
 };
-use crate::{invalid, location::Location, results::When};
+use crate::{
+    invalid,
+    location::Location,
+    results::{Variable, When},
+};
 
 /// It lies with the coordinate `time`, where readers of Zarr do not look.
 pub(super) const RECORDS: &str = "freewheel-states";
@@ -73,19 +77,36 @@ impl Export {
         let (top, times) = (location.top()?, self.times());
         let mut markers = BTreeSet::from_iter(spent_markers(&location, &top)?);
         // A mend may move the times of steps that were not certified, and so were not written.
-        let leads_here = |Pedigree(its, its_times, its_steps)| {
-            its == lineage && (leads_to(&its_times, times) || leads_to(&its_steps, &self.steps))
+        let leads_here = |marker: &str, pedigree: Option<Pedigree>| {
+            let Some(Pedigree(_, its_times, its_steps)) = pedigree.filter(|it| it.0 == lineage) else {
+                return Ok(false);
+            };
+            if leads_to(&its_times, times) || leads_to(&its_steps, &self.steps) {
+                return Ok(true);
+            }
+            // With statistics the steps to keep follow from the times, so those that were only planned may be others too.
+            let has_statistics = Variable::STATISTICS.into_iter().any(|it| self.content.has(it));
+            Ok::<_, Error>(
+                has_statistics && {
+                    let begun = begun_states(&location, marker, &its_times)?;
+                    times.starts_with(&its_times[..begun])
+                        && its_steps.get(..begun).is_some_and(|it| self.steps.starts_with(it))
+                },
+            )
         };
         for file in &top.files {
             if let Some(marker) = file.strip_suffix(PEDIGREE)
-                && location.read(file)?.and_then(|it| serde_json::from_slice(&it).ok()).is_some_and(leads_here)
+                && leads_here(marker, location.read(file)?.and_then(|it| serde_json::from_slice(&it).ok()))?
             {
                 markers.insert(marker.to_owned());
             }
         }
         // Of one that was stopped as it began, only the lock tells.
-        let lock = lock_at(&location)?.filter(|(_, pedigree)| serde_json::from_str(pedigree).is_ok_and(leads_here));
-        markers.extend(lock.map(|(marker, _)| marker));
+        if let Some((marker, pedigree)) = lock_at(&location)?
+            && leads_here(&marker, serde_json::from_str(&pedigree).ok())?
+        {
+            markers.insert(marker);
+        }
         Ok(markers.into_iter().filter(|marker| !marker.starts_with(&markers_of(self.token))).collect())
     }
 
@@ -164,10 +185,7 @@ impl Export {
                 self.store
             ))
         };
-        let outgrown = Finished::read(&claim.location)?.and_then(|it| {
-            let last = it.states.len().checked_sub(1)?;
-            (Some(&it.last_time) < self.times().get(last)).then_some((last, it.states[last].vector))
-        });
+        let outgrown = Finished::read(&claim.location)?.and_then(|it| it.outgrown_by(self.times()));
         // The outgrown state is replaced last, so it may still be there when a forerunner's last is replaced in its turn.
         if let Some(before) = state.checked_sub(1)
             && !claim
@@ -198,6 +216,18 @@ pub(super) fn has_steps(location: &Location) -> Result<bool> {
     Ok(location.top()?.files.iter().any(|it| it.ends_with(PEDIGREE)) || Finished::read(location)?.is_some())
 }
 
+/// How many of an unfinished export's `times` it has begun to write or has inherited, up to the last that it has.
+fn begun_states(location: &Location, marker: &str, times: &[f64]) -> Result<usize> {
+    let outgrown = Finished::read(location)?.and_then(|it| it.outgrown_by(times));
+    for at in (0..times.len()).rev() {
+        let is_outgrown = |it: State| outgrown == Some((at, it.vector));
+        if location.read(&file_of(marker, at))?.is_some_and(|it| !serde_json::from_slice(&it).is_ok_and(is_outgrown)) {
+            return Ok(at + 1);
+        }
+    }
+    Ok(0)
+}
+
 /// In the order of their names, so the first state comes first, and the pedigree last.
 fn remove_files_of(location: &Location, marker: &str) -> Result<()> {
     location.top()?.files.iter().filter(|it| it.starts_with(marker)).try_for_each(|it| location.remove(it))
@@ -210,6 +240,12 @@ fn leads_to<T: PartialOrd>(earlier: &[T], later: &[T]) -> bool {
 }
 
 impl Finished {
+    /// The place and the vector of its last state, if that was kept just for being the last, and is at none of these times.
+    fn outgrown_by(&self, times: &[f64]) -> Option<(usize, Hash)> {
+        let last = self.states.len().checked_sub(1)?;
+        (Some(&self.last_time) < times.get(last)).then_some((last, self.states[last].vector))
+    }
+
     fn read(location: &Location) -> Result<Option<Self>> {
         let records = location.read(&format!("time/{RECORDS}"))?;
         let Some(mut finished) = records.and_then(|it| serde_json::from_slice::<Self>(&it).ok()) else {
