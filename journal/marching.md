@@ -51,3 +51,36 @@ All on a crowded machine, so the figures are rough. Those of 400 cells are singl
 Putting the tally off until the next step waits for the links gained nothing that we could measure, and was left out.
 
 **What is left of a tiny step.** A kept step is still a job's record and a stored vector, which the client reads through the API. The time is spread over many places.
+
+## Checking a year that is never stored
+
+`bench/steps --kill --statistics` has only four steps to read, since a year of 25 million cells would take 180 GB.
+
+| Option | Verdict |
+| --- | --- |
+| Take all the steps again with no faults, and keep a window of each | It doubles the run, and is the same solver. Not built |
+| Solve a window by MODFLOW | Under a cover the window's edge reaches tens of cells in, so no tolerance is sure. Not built |
+| **The mean of the steps' balances, and their mean weighted by time** | They are equations in the mean heads and in the trends, wherever a cell's boundaries stayed linear |
+
+On 0.22 million cells and 130 days, with a worker and the coordinator killed, 80% of the cells had such equations, and both residuals were 3e-11.
+One step of 40 that is dropped or counted twice leaves over 1e-6. The extremes obey no equation: they must only enclose the mean, and follow from those of the step before.
+
+MODFLOW 6.2.1 took 2.9 µs for a cell and day of that model, on a crowded machine. With a closure of 0.01 m its residual was 3e-11. With 0.1 it took 2.3 µs and left 1e-7.
+With a water table its heads left 0.12 by our balance, and we did not find out why. So the script takes only confined models.
+
+## What holds the memory
+
+Confined Europe in daily steps with periods, 2.04 million cells, `simulate --here` on 8 threads. Each row is one run.
+
+| Bytes a cell | |
+| --- | --- |
+| Resident, as it is | 710 to 740 |
+| Resident with a worker's one heap, put in by `LD_PRELOAD` | 530 through January, and 600 once February's forcing is made |
+| The heap at its peak, by `heaptrack`, in a run that was stopped before its end | 470, during the load |
+| The heap when that run was stopped | 400 |
+
+**So about 300 bytes are freed memory that the allocators keep.** One heap took no more processor time. It is not in: `simulate --here` would have to choose it before its threads start, and that was not tried.
+It would not reach the mark of 400 either. At 0.22 million cells the heap of 670 had 146 in the stored tile, about 150 in the levels, which a daily step seldom uses, 66 in frozen steps, of which a large model holds fewer, and about 50 in slopes.
+
+**Monthly steps with a water table hold a set-up for each length of month.** Three lengths made the levels, slopes and vectors exactly three times a daily run's, and each has its own scaled copy of the tile's storage.
+That is [the queue's choice](transient-runs.md) where memory is ample, and it drops them when that is tight. So the 1,800 is not what such a model needs. A set-up that took a new length as a revision would save both memory and time.

@@ -66,4 +66,7 @@ That model has 64 columns. **Every file is still hashed**, by `save`, by the com
 
 - **The load's bytes.** A fleet's load ends with 22 s of copying tiles to mirrors and syncing them. Conductances in double precision are most of those bytes, and do not compress.
 - **A round of calibration in one batch.** 300 members of 240 months are 72,000 steps, and a series has 20,000. With 10,000 series they observe 720 million values, and a batch keeps 10 million, since extracts lie in etcd. They would have to become datasets.
+  That cannot be had within format 13. The values are 5.8 GB, and a dataset for them is a new stored thing. A build of that format cuts a series off at 20,000 places as it reads the record.
+  And each step of a member is a job with a catalog entry, since only a simulation marches. Members should march too, and sum their observations in the blocks as statistics are summed, with one dataset for each member.
+  Until then the limits allow four batches of 75 that are collected with `--discard --table`. That was not run.
 - A night's right-hand side was already stored without its zeros, and keeps its form.

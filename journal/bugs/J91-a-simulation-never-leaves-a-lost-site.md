@@ -19,7 +19,8 @@ A simulation that is under way moves too, if its last certified heads are whole 
 **What is left.**
 - A simulation whose last certified heads had not crossed. It would have to take back steps that it has reported. It waits, and says how to begin anew.
   This is the usual case while steps are quick: an independent test lost a site twice under 274,000 cells, and the simulation stayed both times. Its newest heads had no spares in 16 polls of 16.
-  A cure would keep the last step that has crossed, and solve those after it again.
+  A cure would keep the last step that has crossed, and solve those after it again. That certifies reported steps twice, with other bits, so it could only be at the user's word.
+  Reporting a group only once it has crossed keeps the promise, but ties the steps to the links. A group of ten seconds sends up to 16 bytes a cell, so 200 Mbit/s would hold back a site with over 16 million cells. Neither was built.
 - One with statistics. Its sums have no spares.
 - Time steps in a batch, and those of `simulate --send`. Nothing was built.
 - A job with over 16 KiB of edits, some of them to the matrix. Its edited model has no twin until its submission is repeated. Nothing was built.
