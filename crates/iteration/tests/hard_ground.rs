@@ -116,19 +116,31 @@ fn a_run_that_is_given_up_while_the_drains_open_leaves_the_next_the_true_equatio
     assert!(rehearsal.worst_residual_over(0.3) <= 1e-5);
 }
 
-#[test]
-fn quick_sweeps_behind_a_slow_link_are_not_taken_for_moves_that_lead_nowhere() {
-    let hills = drained(96, &[20.0], 1e3, |y, x| 100.0 + 15.0 * waves(y, x, 16.0))
+fn hills(side: usize) -> Store {
+    drained(side, &[20.0], 1e3, |y, x| 100.0 + 15.0 * waves(y, x, 16.0))
         .with("k", PLAN, |[y, x, _]| 5.0 * waves(x, y, 5.0).exp())
         .with("convertible", &[], |_| 1.0)
-        .with("recharge", &[], |_| 1e-4);
+        .with("recharge", &[], |_| 1e-4)
+}
+
+#[test]
+fn quick_sweeps_behind_a_slow_link_are_not_taken_for_moves_that_lead_nowhere() {
     let fleet = Fleet { workers_a_site: 3, delay_s: 0.3, ..Fleet::default() };
     let prices = Some(Prices { sweep_s: 0.017, middle_s: 0.015, top_s: 0.025 });
     let staging = Staging { prices, ..Staging::default() };
     let sites = SiteShare::equal(["east", "west"].map(String::from));
-    let parts = hills.cut(&Cutting { sites, blocks: Some(6), ..Cutting::default() });
+    let parts = hills(96).cut(&Cutting { sites, blocks: Some(6), ..Cutting::default() });
     let mut rehearsal = Rehearsal::staged(&parts, Method::NonlinearTiers, fleet, staging);
     let outcome = rehearsal.solve(1e-7, 17.0 * fleet.delay_s);
+    assert!(outcome.residual <= 1e-7, "{outcome:?}");
+}
+
+#[test]
+fn nor_are_quick_sweeps_under_a_slow_top() {
+    let prices = Some(Prices { sweep_s: 0.015, middle_s: 0.03, top_s: 0.3 });
+    let staging = Staging { fan: Fan { blocks: 4, middles: 8 }, prices, ..Staging::default() };
+    let fleet = Fleet { workers_a_site: 16, ..Fleet::default() };
+    let outcome = Rehearsal::staged(&hills(128).parts(16), Method::NonlinearTiers, fleet, staging).solve(1e-7, 12.0);
     assert!(outcome.residual <= 1e-7, "{outcome:?}");
 }
 
@@ -239,4 +251,36 @@ fn and_so_it_is_across_a_slow_link_while_any_of_those_blocks_is_lost() {
         let outcome = rehearsal.solve(1e-7, 12.0);
         assert!(outcome.residual <= 1e-7, "block {lost}: {outcome:?}");
     }
+}
+
+/// Rough bedrock under a plain, whose hundreds of wells together ask for most of the rain.
+fn pumped_plain(seed: u32) -> Store {
+    let dice = move |well: f64, throw: u32| {
+        let mixed = (u64::from(seed) << 32 | u64::from(throw) << 24 | well as u64).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+        ((mixed ^ mixed >> 29).wrapping_mul(0xBF58_476D_1CE4_E5B9) >> 40) as f64 / f64::from(1 << 24)
+    };
+    let shift = 37.0 * f64::from(seed);
+    let field = move |y: f64, x: f64, length: f64| waves(y + shift, x - 0.6 * shift, length);
+    let depth =
+        move |y: f64, x: f64| 40.0 * (0.7 * field(y, x, 9.0) + 0.5 * field(x, y, 3.7) + 0.2 * field(y, x, 1.3)).exp();
+    let top = move |y: f64, x: f64| 100.0 + 12.0 * field(x, y, 17.0);
+    Store::new(128, 1)
+        .with("top", PLAN, |[y, x, _]| top(y, x))
+        .with("bottom", PLAN, |[y, x, _]| top(y, x) - depth(y, x))
+        .with("drain_elevation", CELLS, |[y, x, _]| top(y, x))
+        .with("drain_conductance", &[], |_| 1e3)
+        .with("k", PLAN, |[y, x, _]| 30.0 * field(y, x, 6.0).exp())
+        .with("convertible", &[], |_| 1.0)
+        .with("upstream_weighting", &[], |_| 1.0)
+        .with("recharge", &[], |_| 2e-4)
+        .with_wells(200)
+        .with("well_y", &["well"], |[well, ..]| 100.0 * (128.0 * dice(well, 0)).floor())
+        .with("well_x", &["well"], |[well, ..]| 100.0 * (128.0 * dice(well, 1)).floor())
+        .with("well_layer", &["well"], |_| 0.0)
+        .with("well_rate", &["well"], |[well, ..]| -(10.0 + 30.0 * dice(0.0, 3)) * (4.0 * dice(well, 2)).exp())
+}
+
+#[test]
+fn a_leap_does_not_swing_a_pond_across_its_level_for_ever() {
+    assert_solved_within(60.0, &pumped_plain(19), &[4]);
 }

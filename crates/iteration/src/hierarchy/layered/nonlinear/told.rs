@@ -43,11 +43,6 @@ impl Told {
         new
     }
 
-    /// The sum of each point's.
-    pub fn links(&self) -> impl Iterator<Item = f64> {
-        self.sideways.iter().zip(&self.upright).map(|(sideways, upright)| sideways + upright)
-    }
-
     pub fn is_outdated_by(&self, new: &Self) -> bool {
         let points = || 0..self.ground.len();
         let all = |of: &Self, i: usize| of.sideways[i] + of.upright[i];
