@@ -30,6 +30,10 @@ const VARIED_ONLY_LAYER_BYTES: f64 = 80.0;
 const NONLINEAR_BYTES: f64 = 20.0;
 const TANGENT_COLUMN_BYTES: f64 = 135.0;
 const TABLE_CELL_BYTES: f64 = 70.0;
+/// A nonlinear cell of a packed tile takes so much less.
+const SAVED_BY_PACKING_BYTES: f64 = 15.0;
+/// On a grid, a unit above the blocks takes this part of the memory of as many rows as it has work.
+const UPPER_PART: f64 = 0.55;
 /// A river, a drain, a general head or evapotranspiration. With no sample, we reckon with one in each nonlinear column.
 const BOUNDARY_BYTES: f64 = 25.0;
 /// With no confined layer beneath it, water thins to sheets that take local solves.
@@ -82,9 +86,10 @@ impl<'a> Footprint<'a> {
         // Higher tiers weigh more because they cycle more often, but they hold no more points than a parent of blocks.
         let largest_parent =
             roles.iter().filter(|role| role.unit.tier == 1).map(|role| role.weight).fold(0.0, f64::max);
+        let part = if matches!(method, Method::GridTiers | Method::NonlinearTiers) { UPPER_PART } else { 1.0 };
         roles.iter().map(move |role| match role.unit.block() {
             Some(block) => self.memory(block, method),
-            None => self.memory_for_rows(role.weight.min(largest_parent), method),
+            None => self.memory_for_rows(part * role.weight.min(largest_parent), method),
         })
     }
 
@@ -114,7 +119,9 @@ impl<'a> Footprint<'a> {
                 let of_column = of_column + if tables >= grid.layers { SHEET_COLUMN_BYTES } else { 0.0 };
                 let of_tables = TABLE_CELL_BYTES * f64::from(tables.saturating_sub(1)) / f64::from(grid.layers);
                 let of_bodies = RAGGED_BYTES * f64::from(ragged_part).clamp(0.0, 1.0).powi(3);
-                in_frames(grid) + NONLINEAR_BYTES + of_column / self.cells_in_a_column(grid) + of_tables + of_bodies
+                let of_cell =
+                    NONLINEAR_BYTES - if self.layout.contents.are_packed { SAVED_BY_PACKING_BYTES } else { 0.0 };
+                in_frames(grid) + of_cell + of_column / self.cells_in_a_column(grid) + of_tables + of_bodies
             }
             (Method::GridTiers, Some(grid)) if nonlinear.is_none() => {
                 let more = if grid.layers == 1 && origin.is_some() { ONLY_LAYER_BYTES } else { 0.0 };
