@@ -32,6 +32,11 @@ impl Fan {
     fn capacity(self, tier: usize) -> usize {
         self.blocks * self.middles.pow(tier as u32 - 1)
     }
+
+    /// The same under a top. A large site's takes a few more children, or a slight excess would add a tier at every site.
+    fn capacity_of_top(self, tier: usize) -> usize {
+        self.capacity(tier) + if tier > 2 { self.middles / 4 * self.capacity(tier - 1) } else { 0 }
+    }
 }
 
 pub(crate) struct Tree {
@@ -51,7 +56,7 @@ impl Tree {
         let blocks: Vec<BlockId> = layout.block_ids().collect();
         let sites = || blocks.chunk_by(|&a, &b| layout.block(a).site == layout.block(b).site);
         let largest = sites().map(<[BlockId]>::len).max().unwrap_or(0);
-        let height = (1..).find(|&tier| fan.capacity(tier) >= largest).expect("capacity grows without bound");
+        let height = (1..).find(|&tier| fan.capacity_of_top(tier) >= largest).expect("capacity grows without bound");
         let mut tree = Self { tiers: (0..height).map(|_| Vec::new()).collect(), parents: vec![Vec::new(); height] };
         let corner = |block| layout.block(block).tile.as_ref().map_or([0; 2], |t| [t.rows.start, t.columns.start]);
         for site in sites() {
@@ -147,6 +152,13 @@ mod tests {
     use freewheel_model::{Gallery, SiteShare};
 
     use super::*;
+
+    #[test]
+    fn the_most_blocks_that_a_model_may_have_need_no_further_tier_at_uneven_sites() {
+        let sites = [("a", 1.2), ("b", 1.0), ("c", 0.8)].map(|(name, share)| SiteShare { name: name.into(), share });
+        let layout = Gallery::basin(35_355, 1).layout(&sites, Some(12_000)).unwrap();
+        assert_eq!(Tree::new(&layout, Fan::default()).tiers.len(), 3);
+    }
 
     #[test]
     fn at_full_size_no_unit_hears_from_many_and_no_parent_is_at_another_site() {
