@@ -132,6 +132,7 @@ impl Equations {
             pins: Vec::new(),
             fencing: None,
             tailoring: None,
+            territory: self.territory.clone(),
             ..*self
         }
     }

@@ -24,6 +24,7 @@ pub struct Equations {
     pub patch_hash: Hash,
     pub rhs: Slab<f64>,
     pub rhs_hash: Hash,
+    pub(crate) territory: Territory,
     pub(crate) ownership: Ownership,
     pub(crate) is_water_balance: bool,
     /// The own rows that are pins of a linear aquifer, each with its level.
@@ -50,8 +51,22 @@ pub struct BadBorder(pub BlockId);
 
 impl Equations {
     pub fn new(territory: &Territory, patch: Arc<Patch>, patch_hash: Hash, rhs: Slab<f64>, rhs_hash: Hash) -> Self {
-        let ownership = Ownership::of(&patch, territory);
+        Self::succeeding(None, territory, patch, patch_hash, rhs, rhs_hash)
+    }
+
+    /// The same, sooner if the `former` equations had this very patch in this territory.
+    pub fn succeeding(
+        former: Option<Self>,
+        territory: &Territory,
+        patch: Arc<Patch>,
+        patch_hash: Hash,
+        rhs: Slab<f64>,
+        rhs_hash: Hash,
+    ) -> Self {
+        let is_alike = |former: &Self| Arc::ptr_eq(&former.patch, &patch) && former.territory == *territory;
+        let ownership = former.filter(is_alike).map_or_else(|| Ownership::of(&patch, territory), |it| it.ownership);
         Self {
+            territory: territory.clone(),
             patch,
             patch_hash,
             rhs,

@@ -199,3 +199,22 @@ fn a_tile_of_stencils_tallies_to_the_bit_as_its_sparse_rows_do_and_is_not_expand
     });
     assert_eq!(folded, sparse);
 }
+
+#[test]
+fn equations_inherit_no_proof_of_ownership_from_another_patch_or_territory() {
+    let (model, sites) = ("ragged:side=30".parse::<Gallery>().unwrap(), SiteShare::equal(["a"]));
+    let [whole, halves] = [1, 2].map(|blocks| model.layout(&sites, Some(blocks)).unwrap());
+    let (block, hash) = (BlockId(0), Hash::of(b""));
+    let [all, half] = [&whole, &halves].map(|layout| Arc::new(model.patch(layout, block)));
+    let pose = |former, patch: &Arc<Patch>, layout| {
+        let rhs = vec![1.0; patch.stored_rows()].into();
+        Equations::succeeding(former, &Territory::of(layout, block), patch.clone(), hash, rhs, hash)
+    };
+    let is_one_system = |former| {
+        let frozen = Frozen::new(pose(Some(former), &all, &whole), vec![0.0; all.own_rows()].into());
+        frozen.tally(&BTreeMap::new()).unwrap().residual(&whole, &[hash], &[hash]).is_ok()
+    };
+    for (patch, layout) in [(&all, &whole), (&half, &whole), (&all, &halves)] {
+        assert!(is_one_system(pose(None, patch, layout)));
+    }
+}

@@ -170,7 +170,7 @@ impl Host {
         resident.wake(&run);
         let (unit, patch) = (resident.unit.take(), resident.stored.clone());
         let has_same_forcing = resident.inputs.map(|it| it.rhs) == blobs.as_ref().map(|it| it.rhs.0);
-        let forced = resident.equations.take().filter(|_| has_same_forcing).map(|equations| equations.patch);
+        let former = resident.equations.take();
         let checked = |(block, blobs): (_, &BlockBlobs)| {
             self.shelf.patches.get(&BlobName { dataset: run.rows, block, hash: blobs.rows.0 })?.clone()
         };
@@ -188,7 +188,8 @@ impl Host {
                 layout,
                 unit,
                 patch,
-                forced,
+                former,
+                has_same_forcing,
                 has_own_matrix: matrix.is_some(),
                 is_rhs_pinned: resident.duty.is_rhs_pinned,
                 blobs,
