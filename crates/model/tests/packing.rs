@@ -40,6 +40,25 @@ fn what_would_not_shrink_stays_plain() {
 }
 
 #[test]
+fn two_blobs_combine_word_by_word_whether_or_not_they_are_packed() {
+    let blob = |length: usize, seed: u64, bits: u32| -> Bytes {
+        (seed..).flat_map(|at| (scatter(at) >> (64 - bits)).to_le_bytes()).take(length).collect()
+    };
+    for length in [0, 5, 511, 512, 65_536, 150_003] {
+        for (own_bits, other_bits) in [(20, 9), (20, 64), (64, 20), (64, 64)] {
+            let (own, other) = (blob(length, 0, own_bits), blob(length, 1 << 30, other_bits));
+            let whole = length / 8 * 8;
+            let expected = Bytes::from_iter((0..length).map(|at| other[at] ^ if at < whole { own[at] } else { 0 }));
+            let (own, other) = (Packed::new(own), Packed::new(other));
+            let (both, hash) = own.combined(&other, true, |own, other| own ^ other).unwrap();
+            assert_eq!(both.bytes.len() < length, length >= 512 && own_bits.max(other_bits) < 64);
+            assert_eq!((hash, both.unpack()), (Some(Hash::of(&expected)), Some(expected)));
+            assert!(own.combined(&Packed::new(blob(length + 8, 0, 9)), true, |own, _| own).is_none());
+        }
+    }
+}
+
+#[test]
 fn damage_never_matches_the_hash() {
     let plain = basin().1.bytes().slice(..4099);
     let (sound, hash) = (Packed::new(plain.clone()), Hash::of(&plain));

@@ -77,16 +77,78 @@ impl Packed {
         self.bytes.len() == self.plain_length
     }
 
-    /// Hands over the plain bytes piece by piece. `None` if the packed ones are malformed.
-    fn read(&self, mut take: impl FnMut(&[u8])) -> Option<()> {
-        let (mut rest, mut groups_left) = (&self.bytes[..], self.plain_length / GROUP_BYTES);
-        let mut buffer = vec![[0; GROUP]; HASHED_AT_ONCE / GROUP_BYTES];
-        while groups_left > 0 {
-            let piece = &mut buffer[..groups_left.min(HASHED_AT_ONCE / GROUP_BYTES)];
-            piece.iter_mut().try_for_each(|words| group::unpack(&mut rest, words))?;
-            groups_left -= piece.len();
-            take(bytemuck::cast_slice(piece.as_flattened()));
+    /// Word by word with another that is as long, and the hash of the outcome's plain bytes if `hashes`. Any last bytes that make
+    /// no word are the other's. It goes piece by piece, so the plain bytes stay in the cache. `None` if either is malformed.
+    pub fn combined(
+        &self,
+        other: &Self,
+        hashes: bool,
+        combine: impl Fn(u64, u64) -> u64,
+    ) -> Option<(Self, Option<Hash>)> {
+        let plain_length = Some(self.plain_length).filter(|&length| length == other.plain_length)?;
+        let (mut own, mut others) = (Pieces::of(self), Pieces::of(other));
+        let likely_length = if other.is_plain() { plain_length / 4 } else { self.bytes.len() + other.bytes.len() };
+        let (mut bytes, mut hasher) = (Vec::with_capacity(likely_length), hashes.then(blake3::Hasher::new));
+        let mut piece = Vec::new();
+        loop {
+            let (own, others) = (own.next()?, others.next()?);
+            let ((own, _), (others, odd)) = (own.as_chunks(), others.as_chunks());
+            let word = |(&own, &other)| combine(u64::from_le_bytes(own), u64::from_le_bytes(other)).to_le_bytes();
+            piece.clear();
+            piece.extend(own.iter().zip(others).map(word));
+            hasher.iter_mut().for_each(|hasher| _ = hasher.update(piece.as_flattened()).update(odd));
+            let (groups, tail) = piece.as_chunks();
+            groups.iter().for_each(|group| group::pack(group, &mut bytes));
+            if groups.is_empty() {
+                bytes.extend(tail.as_flattened().iter().chain(odd));
+                break;
+            }
         }
-        (rest.len() == self.plain_length % GROUP_BYTES).then(|| take(rest))
+        let (packed, hash) = (Self { bytes: bytes.into(), plain_length }, hasher.map(|it| Hash(it.finalize().into())));
+        if packed.bytes.len() < plain_length {
+            return Some((packed, hash));
+        }
+        let mut plain = Vec::with_capacity(plain_length);
+        packed.read(|piece| plain.extend_from_slice(piece)).map(|()| (Bytes::from(plain).into(), hash))
+    }
+
+    /// Hands over the plain bytes piece by piece, taking them for packed whatever their length. `None` if they are malformed.
+    fn read(&self, mut take: impl FnMut(&[u8])) -> Option<()> {
+        let mut pieces = Pieces { is_plain: false, ..Pieces::of(self) };
+        loop {
+            let piece = pieces.next()?;
+            take(piece);
+            if piece.len() < GROUP_BYTES {
+                return Some(());
+            }
+        }
+    }
+}
+
+/// A blob's plain bytes: some whole groups at a time, and last what makes no group.
+struct Pieces<'a> {
+    rest: &'a [u8],
+    is_plain: bool,
+    bytes_left: usize,
+    buffer: Vec<[u64; GROUP]>,
+}
+
+impl<'a> Pieces<'a> {
+    fn of(blob: &'a Packed) -> Self {
+        Self { rest: &blob.bytes, is_plain: blob.is_plain(), bytes_left: blob.plain_length, buffer: Vec::new() }
+    }
+
+    /// `None` if the blob is malformed.
+    fn next(&mut self) -> Option<&[u8]> {
+        let groups = self.bytes_left.min(HASHED_AT_ONCE) / GROUP_BYTES;
+        self.bytes_left -= groups * GROUP_BYTES;
+        if groups == 0 {
+            return Some(self.rest).filter(|rest| rest.len() == self.bytes_left);
+        } else if self.is_plain {
+            return self.rest.split_off(..groups * GROUP_BYTES);
+        }
+        self.buffer.resize(groups, [0; GROUP]);
+        self.buffer.iter_mut().try_for_each(|words| group::unpack(&mut self.rest, words))?;
+        Some(bytemuck::cast_slice(self.buffer.as_flattened()))
     }
 }

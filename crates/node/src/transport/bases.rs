@@ -92,13 +92,12 @@ impl Bases {
 }
 
 impl Base {
-    /// The plain bytes that differ so from it, if they are what their name says.
-    pub async fn add(self, name: BlobName, difference: Packed) -> io::Result<Bytes> {
+    /// The blob that differs so from it, if that is what its name says.
+    pub async fn add(self, name: BlobName, difference: Packed) -> io::Result<Packed> {
         let sum = off_thread(move || {
-            let difference = Some(difference).filter(|it| it.plain_length == self.blob.plain_length)?.unpack()?;
-            let sum =
-                combined(self.blob.unpack()?, &difference, |base, difference| base.wrapping_add(difference ^ BIAS));
-            (Hash::of(&sum) == name.hash).then_some(sum)
+            let (sum, hash) =
+                self.blob.combined(&difference, true, |base, difference| base.wrapping_add(difference ^ BIAS))?;
+            (hash == Some(name.hash)).then_some(sum)
         });
         sum.await.ok_or_else(|| invalid("a difference does not fit its base"))
     }
@@ -141,8 +140,8 @@ impl Transport {
             drop(plain);
             return self.offer(to, name, Some(whole)).await;
         };
-        let subtract = move || Some(combined(blob.unpack()?, &plain, |base, value| value.wrapping_sub(base) ^ BIAS));
-        match off_thread(|| subtract().map(Packed::new)).await.filter(|it| it.bytes.len() < whole.bytes.len()) {
+        let subtract = move || blob.combined(&plain.into(), false, |base, value| value.wrapping_sub(base) ^ BIAS);
+        match off_thread(subtract).await.map(|(it, _)| it).filter(|it| it.bytes.len() < whole.bytes.len()) {
             Some(difference) => {
                 let (whole_bytes, bytes) = ({ whole }.bytes.len(), difference.bytes.len());
                 tracing::debug!(target: "timeline", seconds = 0, whole_bytes, bytes, "offered a difference");
@@ -163,17 +162,6 @@ impl Transport {
         self.bases.keep(&self.bases.received, key, tag, blob);
         write_message(stream, &Arrived).await
     }
-}
-
-/// Word by word, of two that are equally long. Any last bytes that make no word are the other's.
-fn combined(base: Bytes, other: &[u8], combine: impl Fn(u64, u64) -> u64) -> Bytes {
-    let mut bytes = Vec::from(base);
-    let ((words, tail), (others, others_tail)) = (bytes.as_chunks_mut(), other.as_chunks());
-    for (word, &other) in words.iter_mut().zip(others) {
-        *word = combine(u64::from_le_bytes(*word), u64::from_le_bytes(other)).to_le_bytes();
-    }
-    tail.copy_from_slice(others_tail);
-    bytes.into()
 }
 
 #[cfg(test)]

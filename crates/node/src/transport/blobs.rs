@@ -253,7 +253,7 @@ impl Transport {
                     if let Some(base) = base {
                         let (difference, _room) = self.read_unchecked(&mut stream).await?;
                         write_message(&mut stream, &Arrived).await?;
-                        let blob = self.shelf.pack(base.add(name, difference).await?).await;
+                        let blob = base.add(name, difference).await?;
                         write_message(&mut stream, &self.shelf.save(name, blob).await.is_ok()).await?;
                     }
                 }
