@@ -35,3 +35,4 @@ def test_a_fresh_record_is_clean_and_its_forgeries_are_not(tmp_path):
     caught, missed, _ = forge_all([read(tmp_path / "sampler-1")])
     assert not missed
     assert set(caught) >= set("G1 G8 G9 G20 S11 EN1 SE1 FL1 US3 DL2 DL3 DL4 DL5 QA1 QA3 QA4 FI1 FI2 US11".split())
+    assert set(caught) >= set("GS9 GS10 CO1 CO2 CO3 CO4 CO5".split())

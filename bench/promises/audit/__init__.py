@@ -5,8 +5,10 @@
     history, equations, judge, newer       the verdict on a record, which shares no code with the solver
     forgeries, newer_forgeries             falsified records, which show that each check can fail
     rivals, ordeals, custody               the users, runs, checks and forgeries of deletions, stale answers and bad files
+    steppers, long_runs, stepping, march   the users, runs, checks and forgeries of periods, statistics and coupling
+    large                                  the runs whose blocks are large enough to keep their results in memory
 
 Scenarios, checks and forgeries enter their lists as their modules are imported.
 """
 
-from . import custody, disasters, newer, newer_forgeries, ordeals  # noqa: F401
+from . import custody, disasters, large, long_runs, newer, newer_forgeries, ordeals, stepping  # noqa: F401

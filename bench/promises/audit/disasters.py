@@ -54,13 +54,6 @@ def overwrites(run):
 
 
 @scenario(delay_ms=5, **SMALL)
-def marching(run):
-    """Long simulations, most of whose steps are never stored, sum their statistics while workers fail."""
-    run.users.settle(run.dice), run.users.busy(run.seed, [run.users.statistics] * 3)
-    run.faults.storm(run.seed, run.seconds or 60, [[run.faults.on_worker], [run.faults.on_worker]])
-
-
-@scenario(delay_ms=5, **SMALL)
 def growing(run):
     """Simulations and their stores grow while workers fail, and their commands are killed."""
     run.users.settle(run.dice), run.users.busy(run.seed, [run.users.growth] * 5 + [run.users.watch_copies])

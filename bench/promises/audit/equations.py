@@ -17,6 +17,7 @@ import scipy.sparse.linalg as spl
 from lab.build import program
 
 LONG, EPSILON = np.longdouble, 2.0**-53
+NEW_YEAR = np.datetime64("2024-01-01", "ns")
 
 
 class System:
@@ -258,7 +259,8 @@ class Aquifer(System):
     """A layered model with a coast: docs/models.md and docs/groundwater.md. Its arrays lie along y, x and layer.
 
     `physics` is "confined", "drains" (and rivers), "table" (those and a water table) or "newton" (weighted upstream).
-    With `durations` it is transient, and with `tidal` its general heads vary in time too.
+    With `durations` it is transient, and with `tidal` its general heads vary in time too. `periods` gives each step's
+    stress period, and with `dated` the steps are days from the first of January. An `island` has only its storage.
     """
 
     WIDTH, WELLS = 100.0, 9
@@ -267,21 +269,26 @@ class Aquifer(System):
     LEVELS = {"river_stage": "river", "drain_elevation": "drain", "general_head": "general", "fixed_head": "fixed"}
     """The store's names for our attributes, where they differ."""
 
-    def __init__(self, rng, side, physics, durations=(), tidal=False):
+    precision = LONG
+
+    def __init__(self, rng, side, physics, durations=(), tidal=False, periods=None, dated=False, island=False):
         self.shape = shape = (side, side + 6, 3)
         self.n, self.physics, self.durations, self.tidal = int(np.prod(shape)), physics, durations, tidal
         self.seed, self.is_linear = int(rng.integers(2**31)), physics == "confined"
+        self.periods, self.dated = periods, dated
         row, column, layer = np.indices(shape)
         self.top = 60 + 2 * np.sin(row[..., 0] / 9) * np.cos(column[..., 0] / 7)
         self.bottom = np.array([10.0, -5, -45]) + np.sin(row / 13 + layer) + np.cos(column / 8)
         self.k = np.array([8, 0.3, 15]) * patchy(rng, shape, 0.7)
         self.k_vertical = self.k / 10
         self.active = (column < shape[1] * (0.88 + 0.1 * np.sin(row / 7))) & ((layer > 0) | (row < 0.9 * side))
+        offshore = np.maximum(side - 1 - row, abs(column - 6)) if island else np.inf
+        self.active &= offshore != 3
         self.convertible = (layer == 0) & (physics in ("table", "newton"))
         self.fixed = np.where((column == 0) & (layer == 0) & self.active, 40 + row / side, np.nan)
 
         def scattered(share, low, high, on=0):
-            chosen = self.active & (layer == on) & (column > 1) & (rng.random(shape) < share)
+            chosen = self.active & (layer == on) & (column > 1) & (offshore > 3) & (rng.random(shape) < share)
             return np.where(chosen, rng.uniform(low, high, shape), np.nan)
 
         self.general, switches = scattered(0.01, 39, 41, on=2), physics != "confined"
@@ -337,6 +344,15 @@ class Aquifer(System):
         values[box] = new[box]
         setattr(self, self.LEVELS.get(name, name), values)
 
+    def give(self, name, values):
+        """What a coupler has set, with NaN where the model's own value holds: docs/coupling.md."""
+        own = self.wells[3] if name == "well_rate" else getattr(self, self.LEVELS.get(name, name))
+        values = np.where(np.isnan(values), own.ravel(), values).reshape(own.shape)
+        if name == "well_rate":
+            self.wells = (*self.wells[:3], values)
+        else:
+            setattr(self, self.LEVELS.get(name, name), values)
+
     def coordinates(self):
         y, x = (self.WIDTH * (0.5 + np.arange(count)) for count in self.shape[:2])
         return {"y": y[::-1], "x": x, "layer": np.arange(1, 4)}
@@ -351,6 +367,8 @@ class Aquifer(System):
         import xarray
 
         dataset = xarray.Dataset(variables, self.coordinates() | more)
+        if self.dated:
+            dataset["k"].attrs["units"] = "m/d"
         dataset.to_zarr(path, write_empty_chunks=True)
         sealer(path)
 
@@ -366,14 +384,21 @@ class Aquifer(System):
         variables |= {name: (("y", "x", "layer"), values) for name, values in cells.items()}
         if not self.durations:
             return self.write(path, variables, sealer)
-        steps = range(len(self.durations))
+        along, times = "period" if self.periods else "time", np.cumsum(self.durations, dtype=float)
+        steps = range(max(self.periods) + 1 if self.periods else len(times))
         variables |= {"specific_storage": 1e-5, "specific_yield": 0.1}
         variables["initial_head"] = (("y", "x", "layer"), self.initial.reshape(self.shape))
-        variables["recharge"] = (("time", "y", "x"), [self.stresses(step)[0] for step in steps])
-        variables["well_rate"] = (("time", "well"), [self.stresses(step)[1][3] for step in steps])
+        variables["recharge"] = ((along, "y", "x"), [self.stresses(step)[0] for step in steps])
+        variables["well_rate"] = ((along, "well"), [self.stresses(step)[1][3] for step in steps])
         if self.tidal:
-            variables["general_head"] = (("time", "y", "x", "layer"), [self.general + step / 8 for step in steps])
-        self.write(path, variables, sealer, time=np.cumsum(self.durations, dtype=float))
+            variables["general_head"] = ((along, "y", "x", "layer"), [self.general + step / 8 for step in steps])
+        when = {"start_time": NEW_YEAR} if self.dated else {}
+        when["time"] = times = NEW_YEAR + times.astype("m8[D]") if self.dated else times
+        if self.periods and self.periods == sorted(self.periods):
+            when["period_end"] = "period", times[np.searchsorted(self.periods, steps, "right") - 1]
+        elif self.periods:
+            when["step_period"] = "time", self.periods
+        self.write(path, variables, sealer, **when)
 
     def cells(self, zone):
         box = tuple(span(zone.get(name)) for name in ("row", "column", "layer"))
@@ -383,8 +408,11 @@ class Aquifer(System):
         system = copy.copy(self)
         for name in ("faces", "free", "thickness"):
             system.__dict__.pop(name, None)
-        system.recharge, system.wells = self.stresses(ask.get("stresses", ask.get("time_step", 0)))
-        system.general = self.general + self.tidal * ask.get("time_step", 0) / 8
+        period = self.periods[ask["time_step"]] if self.periods and "time_step" in ask else ask.get("time_step", 0)
+        system.recharge, system.wells = self.stresses(ask.get("stresses", period))
+        system.general = self.general + self.tidal * period / 8
+        for name, digest in ask.get("given", {}).items():
+            system.give(name, vectors[digest])
         for name, levels in (self.boundaries(ask["boundaries"]) if "boundaries" in ask else {}).items():
             setattr(system, self.LEVELS[name], levels)
         for change in sorted(ask.get("changes", []), key=lambda it: it["variable"] == "k_y"):
@@ -453,8 +481,8 @@ class Aquifer(System):
     def flows(self, x):
         """What each free cell gains, by the names of a budget; and what it gains from its free neighbours."""
         fixed, (i, j, _) = self.fixed.ravel(), self.faces
-        h = np.where(np.isnan(fixed), x.astype(LONG), fixed)
-        across, inner, from_fixed = self.conductances(h) * (h[j] - h[i]), *np.zeros((2, self.n), LONG)
+        h = np.where(np.isnan(fixed), x.astype(self.precision), fixed)
+        across, inner, from_fixed = self.conductances(h) * (h[j] - h[i]), *np.zeros((2, self.n), self.precision)
         np.add.at(inner, i, across * self.free[j])
         np.add.at(from_fixed, i, across * ~self.free[j])
         highest = self.active & (self.active.cumsum(2) == 1)
@@ -471,7 +499,7 @@ class Aquifer(System):
             "edits": self.extra,
         }
         if self.duration:
-            gains["storage"] = (self.holds(self.past.astype(LONG)) - self.holds(h)) / self.duration
+            gains["storage"] = (self.holds(self.past.astype(self.precision)) - self.holds(h)) / self.duration
         return {name: np.nan_to_num(gain) * self.free for name, gain in gains.items()}, inner
 
     @property

@@ -14,12 +14,13 @@ import numpy as np
 
 from .equations import Aquifer, Maze, Wetland, make
 from .history import History, things_in, vector_of
+from .march import march
 
 ENDED = ("converged", "not-certified", "cancelled")
 REFUSALS = ("invalid", "not-found", "conflict", "too-large", "unauthorized", "failed", "forbidden", "stale", "defect")
 STATUSES = {"invalid": 400, "unauthorized": 401, "not-found": 404, "conflict": 409, "upload-expired": 410}
 STATUSES |= {"unavailable": 503, "storage": 507, "too-large": 413, "forbidden": 403, "stale": 428, "defect": 500}
-MUST_BE_REFUSED = ("DL4", "DL5", "QA1", "QA3", "FI1", "FI2", "US11", "RB13", "RB14")
+MUST_BE_REFUSED = ("DL4", "DL5", "QA1", "QA3", "FI1", "FI2", "US11", "RB13", "RB14", "GS10")
 LARGEST_EXACT = 100_000
 CHECKS = []
 Function = TypeVar("Function", bound=Callable[..., object])
@@ -211,14 +212,10 @@ class Judge:
                 self.totals["results recomputed"] += 1
 
     def exact_step(self, name, at):
-        def compute():
-            model = self.model(name)
-            start = self.h.simulation_plans[name].get("start")
-            start = self.vectors[start] if start else model.initial * model.active.ravel()
-            past = self.exact_step(name, at - 1) if at else start
-            return model.asked({"time_step": at, "past": 0, "start": 0}, [past]).exact(past)[0].astype(float)
-
-        return self.remembered(["step", self.h.recipes[name], self.h.simulation_plans[name].get("start"), at], compute)
+        recipe, start = self.h.recipes[name], self.h.simulation_plans[name].get("start")
+        return self.remembered(["steps", recipe, start], lambda: march(recipe, self.vectors[start] if start else None))[
+            at
+        ]
 
     @holds("T7")
     def extracts_are_right(self):

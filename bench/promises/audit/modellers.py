@@ -239,26 +239,6 @@ class Modellers(Users):
             )
         return entry["outcome"] == "ok"
 
-    def statistics(self, dice):
-        """A long simulation of which next to nothing is kept, but its statistics."""
-        rec, name, steps, out = self.rec, self.name("long"), 40, self.rec.fresh(".zarr")
-        recipe = self.recipe(dice, dice.choice(PHYSICS), durations=[1] * 25 + [3] * (steps - 25))
-        self.describe(name, recipe | {"side": 120} if dice.random() < 0.5 else recipe)
-        rec.note("simulation-plan", simulation=name, keep=[steps - 1], options={})
-        words, path = ["simulate", self.saved(name), "--name", name, "--statistics", "all"], f"/v1/simulations/{name}"
-        rec.insist(rec.cli, "simulate", *words, "--detach", simulation=name)
-        while (seen := rec.get("simulation", path, simulation=name)) and seen["state"] == "running":
-            if rec.abandoned.wait(0.1):
-                break
-        if not seen or seen["state"] != "finished":
-            return False
-        words = ["fetch", seen["certified"][-1], "--out", out, "--variables", "head_mean,head_min"]
-        if rec.insist(rec.cli, "fetch-statistics", *words, may=["invalid"], simulation=name)["outcome"] != "ok":
-            return False
-        found = xarray.load_dataset(out, engine="zarr", consolidated=False).transpose("y", "x", "layer")
-        rec.note("statistics", simulation=name, **{it: rec.keep(found[it].values.ravel()) for it in found.data_vars})
-        return True
-
     def growth(self, dice):
         """Times are appended to a store, and the same command is run, with one store for its heads."""
         rec, name, user = self.rec, self.name("growing"), dice.choice(OWNERS)

@@ -193,16 +193,6 @@ def simulations_grow(j):
         j.check("GS2", entry["outcome"] != "ok" and "recharge" in str(entry["answer"][-1]), lambda: brief(entry))
 
 
-@holds("GS9")
-def statistics_count_each_step_once(j):
-    for entry in j.h.of("statistics"):
-        model = j.model(name := entry["simulation"])
-        steps = [j.exact_step(name, at) for at in range(len(model.durations))]
-        for variable, mine in ("head_mean", np.average(steps, 0, model.durations)), ("head_min", np.min(steps, 0)):
-            is_right = is_near(j.vectors[entry[variable]], np.where(model.active.ravel(), mine, np.nan), 1e-5)
-            j.check("GS9", is_right, f"the {variable} of {name} is not that of its steps")
-
-
 # What stays
 
 

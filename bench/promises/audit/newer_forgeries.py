@@ -138,12 +138,6 @@ def a_grown_store_repeats_a_step(f):
     heads[-1] = heads[-2]
 
 
-@forgery("GS9")
-def a_mean_lacks_a_step(f):
-    entry = f.find("statistics")
-    entry["head_mean"] = f.nudged(entry["head_mean"], 1e-3)
-
-
 @forgery("GS2")
 def a_changed_past_is_taken(f):
     f.find("changed-past", outcome="conflict")["outcome"] = "ok"

@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 from random import Random
 
-from . import rivals
+from . import rivals, steppers
 from .disasters import SMALL, begin, brace, destroy, restore, start_afresh, wait_until_safe
 from .scenarios import Run, scenario
 
@@ -25,6 +25,8 @@ def sampler(run: Run) -> None:
     users.gradient(dice, job["id"], "drains")
     users.flows(dice, job["id"], "drains")
     errands = [*users.errands(), *(functools.partial(it, users) for it in DELETING_ERRANDS + ODD_ERRANDS)]
+    errands += [functools.partial(it, users, side=33) for it in (steppers.periods, steppers.coupling)]
+    errands += [functools.partial(steppers.faulty_periods, users)]
     run.rec.side_by_side(lambda it: it[1](Random(f"{run.seed} {it[0]}")), enumerate(errands))
 
 

@@ -24,7 +24,7 @@ def _transient(users: Modellers, dice: Random) -> str:
     return model
 
 
-def _rewrite(users: Modellers, model: str, change: Spoil, store: Path | None = None, seals: bool = True) -> Path:
+def rewrite(users: Modellers, model: str, change: Spoil, store: Path | None = None, seals: bool = True) -> Path:
     store = store or Path(users.rec.fresh(".zarr"))
     dataset = xarray.load_dataset(users.saved(model), engine="zarr", consolidated=False).drop_attrs().drop_encoding()
     shutil.rmtree(store, ignore_errors=True)
@@ -101,7 +101,7 @@ def mended_twice(users: Modellers, dice: Random) -> None:
 
     def simulate(factor: float, **about: object) -> Any:
         by = xarray.DataArray(np.where(np.arange(STEPS) == bad, factor, 1), dims="time")
-        _rewrite(users, model, lambda it: it.assign(recharge=it.recharge * by), store)
+        rewrite(users, model, lambda it: it.assign(recharge=it.recharge * by), store)
         return rec.insist(rec.cli, "mending", *words, waits=True, **about)
 
     rec.note("doomed", simulation=name)
@@ -133,7 +133,7 @@ def stated_units(users: Modellers, dice: Random) -> None:
                 recharge=(it.recharge * factor).assign_attrs(units=units), k=it.k.assign_attrs(units="m/d")
             )
 
-        words = ["load", _rewrite(users, model, restate), "--name", name]
+        words = ["load", rewrite(users, model, restate), "--name", name]
         return bool(rec.insist(rec.cli, "load-file", *words, **about)["outcome"] == "ok")
 
     load("buckets", 1, must_refuse="FI1")
@@ -146,9 +146,9 @@ def gaps(users: Modellers, dice: Random) -> None:
     """A store has no rain over one active cell, or has lost its chunk of general heads before it was sealed."""
     rec, model = users.rec, dice.choice(users.zoo)
     if dice.random() < 0.5:
-        store = _rewrite(users, model, lambda it: it.assign(recharge=it.recharge.where((it.x != 550) | (it.y != 1550))))
+        store = rewrite(users, model, lambda it: it.assign(recharge=it.recharge.where((it.x != 550) | (it.y != 1550))))
     else:
-        shutil.rmtree((store := _rewrite(users, model, lambda it: it, seals=False)) / "general_head/c")
+        shutil.rmtree((store := rewrite(users, model, lambda it: it, seals=False)) / "general_head/c")
     about = {"must_refuse": "FI2", "must_mention": ["recharge", "general_head"]}
     rec.insist(rec.cli, "load-file", "load", store, "--name", users.name("gap"), **about)
 
