@@ -71,7 +71,7 @@ The two limits were chosen, not measured. With three sites none has most voters,
 
 The rule waited as a patch while two of the simulator's tests failed, and while most tests on processes had not been run.
 
-- **Seed 2056370 was no fault of the voters.** They changed the timing, and so showed that one lucky snapshot could make a steady fall count as a stall ([N860](bugs/N860-a-steady-fall-was-taken-for-a-stall.md)).
+- **Seed 2056370 was no fault of the voters.** They changed the timing, and so showed that one lucky snapshot could make a steady fall count as a stall ([N1070](bugs/N1070-a-steady-fall-was-taken-for-a-stall.md)).
 - **A read could get a result deleted.** A worker counts as never having stopped since a version if its first reply had that version ([N210](bugs/N210-a-file-outlives-a-brief-coordinator.md)). The voters' replies now carried a lineage too, and they also answer for a backup on which no coordinator has yet written.
   Two restarted workers that were asked just then passed for veterans, and the files that the backup lacked were deleted. Only the coordinator's replies count again. An older test met it by chance, and `test_reads_that_wait_for_a_backup_to_be_accepted_do_not_get_its_later_results_deleted` aims at it.
 - **Voters change often on a starved machine,** since a worker that is set aside counts as unwell. Each change costs two writes. No test failed for it, and nothing damps it yet.

@@ -1,7 +1,7 @@
 // Preloaded into a worker, this makes its disk sick at a moment's notice.
 //
 // $SICK_DISK names a symbolic link, which says what is wrong for as long as it exists: "hung", "full" or "read-only".
-// An "aborted" file system is read-only, and syncs nothing either.
+// An "aborted" file system is read-only, and syncs nothing either. On a "slow" one each sync takes 2.5 s.
 // Or it is of the blobs alone: "unreadable", or "dead" if they cannot be written either.
 
 #define _GNU_SOURCE
@@ -20,6 +20,7 @@ static int is(const char *ailment) {
 
 int fsync(int file) {
     while (is("hung")) usleep(10000);
+    for (int tenths = 0; tenths < 25 && is("slow"); tenths++) usleep(100000);
     if (is("aborted")) {
         errno = EROFS;
         return -1;

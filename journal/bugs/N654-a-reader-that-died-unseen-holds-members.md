@@ -16,5 +16,6 @@ Tests: `tests/test_retention.py::test_a_reader_that_died_unseen_on_another_machi
 
 Nothing more was built. By reading, the open test's reader says the same as a paused one whose connection a restart has closed, and that one must keep its members.
 
+By their records, `modellers` 27011403 (Y6) and `twins` 27011406 (T11) met it too. In one, all power went within 3 s of a reader's death. In the other, a reader gave up while it was cut off.
 `lost-etcd` 27011004 broke Y6 in the same way: a reader gave up while the cluster was down, and the discards came from another machine. Two cures are left, and neither is built.
 The cluster could dial a socket that each reader keeps, which a paused one's kernel still answers. But a router's refusal would pass for a death. Or a silent reader could be dropped within seconds, if one that wakes solved again what had been discarded.

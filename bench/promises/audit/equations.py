@@ -408,6 +408,8 @@ class Aquifer(System):
         system = copy.copy(self)
         for name in ("faces", "free", "thickness"):
             system.__dict__.pop(name, None)
+        if "boundaries" not in ask and "changes" not in ask:
+            system.faces = self.faces
         period = self.periods[ask["time_step"]] if self.periods and "time_step" in ask else ask.get("time_step", 0)
         system.recharge, system.wells = self.stresses(ask.get("stresses", period))
         system.general = self.general + self.tidal * period / 8
@@ -481,26 +483,33 @@ class Aquifer(System):
     def flows(self, x):
         """What each free cell gains, by the names of a budget; and what it gains from its free neighbours."""
         fixed, (i, j, _) = self.fixed.ravel(), self.faces
-        h = np.where(np.isnan(fixed), x.astype(self.precision), fixed)
+        h = np.where(np.isnan(fixed), x, fixed).astype(self.precision)
         across, inner, from_fixed = self.conductances(h) * (h[j] - h[i]), *np.zeros((2, self.n), self.precision)
         np.add.at(inner, i, across * self.free[j])
         np.add.at(from_fixed, i, across * ~self.free[j])
         highest = self.active & (self.active.cumsum(2) == 1)
         wells, (*place, rates) = np.zeros(self.shape), self.wells
         wells[tuple(place)] = rates
-        river, drain = self.river.ravel(), self.drain.ravel()
+
+        def exchange(conductance, level, floor):
+            """Only where there is such a boundary, since long doubles are very slow over NaN."""
+            level, floor = level.ravel(), np.broadcast_to(floor, self.shape).ravel()
+            at, gain = np.flatnonzero(~np.isnan(level + floor)), np.zeros_like(h)
+            gain[at] = conductance.ravel()[at] * (level[at] - np.maximum(h[at], floor[at]))
+            return gain
+
         gains = {
             "fixed heads": from_fixed,
             "recharge": (highest * self.recharge[..., None] * self.WIDTH**2).ravel(),
             "wells": wells.ravel() * np.minimum(self.wet(h, least=0) / (1e-3 * self.thickness), 1),
-            "general heads": self.general_head_conductance.ravel() * (self.general.ravel() - h),
-            "rivers": self.river_conductance.ravel() * (river - np.maximum(h, self.river_bottom.ravel())),
-            "drains": self.drain_conductance.ravel() * np.minimum(drain - h, 0),
+            "general heads": exchange(self.general_head_conductance, self.general, -np.inf),
+            "rivers": exchange(self.river_conductance, self.river, self.river_bottom),
+            "drains": exchange(self.drain_conductance, self.drain, self.drain),
             "edits": self.extra,
         }
         if self.duration:
             gains["storage"] = (self.holds(self.past.astype(self.precision)) - self.holds(h)) / self.duration
-        return {name: np.nan_to_num(gain) * self.free for name, gain in gains.items()}, inner
+        return {name: gain * self.free for name, gain in gains.items()}, inner
 
     @property
     def holding(self):

@@ -35,6 +35,10 @@ def norm(vector, kind="two"):
     return float(abs(vector).max() if kind == "max" else np.sqrt((vector * vector).sum()))
 
 
+def norms(vector):
+    return {kind: norm(vector, kind) for kind in ("two", "max")}
+
+
 def has_another_matrix(ask):
     """Such a job neither uses its model's amplification nor gives one: G48. Its bound is judged under G2."""
     return "conductivity" in ask or "changes" in ask or "boundaries" in ask
@@ -114,8 +118,8 @@ class Judge:
                 return defaultdict(lambda: {"two": math.nan, "max": math.nan})
             start = self.vectors[ask["x0"]] if "x0" in ask else np.zeros(system.n)
             parts = {"residual": system.residual(x), "scale": system.scale(x), "doubt": system.doubt(x)}
-            parts["start"] = system.residual(start)
-            return {name: {kind: norm(part, kind) for kind in ("two", "max")} for name, part in parts.items()}
+            found = {name: norms(part) for name, part in parts.items()}
+            return found | {"start": self.remembered(["start", ask], lambda: norms(system.residual(start)))}
 
         return self.remembered(["sizes", ask, digest], compute)
 

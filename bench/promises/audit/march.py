@@ -18,7 +18,7 @@ def march(recipe: dict[str, Any], start: Heads | None = None) -> list[Heads]:
     past = model.initial * model.active.ravel() if start is None else start
     for step, duration in enumerate(model.durations):
         system = model.asked({"time_step": step, "past": 0, "start": 0}, [past])
-        system.precision, system.faces = float, model.faces
+        system.precision = float
         x, size, rate = past, np.inf, 0.0
         for _ in range(80):
             if duration not in factors or rate > 1 / 3:

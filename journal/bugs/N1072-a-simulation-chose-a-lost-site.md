@@ -1,4 +1,4 @@
-# N862 Under a new coordinator, a simulation chose the model at a lost site
+# N1072 Under a new coordinator, a simulation chose the model at a lost site
 
 Status: fixed
 

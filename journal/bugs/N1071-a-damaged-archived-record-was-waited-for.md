@@ -1,4 +1,4 @@
-# N861 A damaged record in the archive was waited for without end
+# N1071 A damaged record in the archive was waited for without end
 
 Status: fixed
 

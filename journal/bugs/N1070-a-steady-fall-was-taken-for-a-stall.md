@@ -1,4 +1,4 @@
-# N860 A steady fall after one lucky snapshot was taken for a stall
+# N1070 A steady fall after one lucky snapshot was taken for a stall
 
 Status: fixed
 
