@@ -11,9 +11,10 @@ use utoipa_axum::routes;
 use super::{
     Routes, Worker,
     blocks::{receive, row_ids},
+    reading::read_in_turn,
 };
 use crate::{
-    Client, Error, Result, blocking,
+    Client, Error, Reader, Result, blocking,
     json::{Extent, GetFlows, GetFrame, GetGeometry, Which, ZoneOrder},
 };
 
@@ -57,9 +58,9 @@ async fn flows(State(gateway): Worker, body: Body) -> Result<Bytes> {
 async fn zone_budgets(State(gateway): Worker, Extension(client): Extension<Client>, body: Body) -> Result<Vec<u8>> {
     let order = postcard::from_bytes(&receive(body, MAX_BLOB_BYTES).await?).map_err(Error::invalid)?;
     let ZoneOrder { job, snapshot, blocks } = order;
-    let reader = client.reader(job, Which { snapshot: Some(snapshot), ..Which::default() }).await?;
-    let _turn = gateway.surveys.acquire().await;
-    postcard::to_stdvec(&reader.sum_zones(blocks).await?).map_err(Error::invalid)
+    let which = Which { snapshot: Some(snapshot), ..Which::default() };
+    let read = async |reader: Reader| reader.sum_zones(blocks.clone()).await;
+    postcard::to_stdvec(&read_in_turn(&client, &gateway.surveys, job, which, read).await?).map_err(Error::invalid)
 }
 
 /// The coordinates, the projection and the times of a model's Zarr store.

@@ -13,9 +13,9 @@ use freewheel_protocol::ModelId;
 use futures::{FutureExt, future::OptionFuture};
 use utoipa_axum::routes;
 
-use super::{Gateway, Routes, Worker};
+use super::{Gateway, Routes, Worker, reading::read_in_turn};
 use crate::{
-    Client, Error, Progress, ReadBy, Result, blocking,
+    Client, Error, Progress, ReadBy, Reader, Result, blocking,
     json::{BlockBudget, Budget, CountCells, Heads, Selection, Store, TakeInventory, Which},
 };
 
@@ -84,9 +84,8 @@ async fn heads(
     Path(job): Path<u64>,
     Json(selection): Json<Selection>,
 ) -> Result<Json<Heads>> {
-    let reader = client.reader(job, Which::default()).await?;
-    let _turn = gateway.selections.acquire().await;
-    Ok(Json(reader.heads(selection, ReadBy::Workers).await?))
+    let read = async |reader: Reader| reader.heads(selection.clone(), ReadBy::Workers).await;
+    Ok(Json(read_in_turn(&client, &gateway.selections, job, Which::default(), read).await?))
 }
 
 /// A layered model's water budget: an `inflow` and an `outflow` for each kind of boundary.
@@ -97,9 +96,8 @@ async fn budget(
     Extension(client): Extension<Client>,
     Path(job): Path<u64>,
 ) -> Result<Json<Budget>> {
-    let reader = client.reader(job, Which::default()).await?;
-    let _turn = gateway.surveys.acquire().await;
-    Ok(Json(reader.budget(&Progress::default()).await?))
+    let read = async |reader: Reader| reader.budget(&Progress::default()).await;
+    Ok(Json(read_in_turn(&client, &gateway.surveys, job, Which::default(), read).await?))
 }
 
 /// One block's part in a water budget.

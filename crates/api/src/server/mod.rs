@@ -33,6 +33,7 @@ mod pasts;
 mod pauses;
 mod queries;
 mod ranges;
+mod reading;
 mod recipes;
 mod relay;
 mod rescues;

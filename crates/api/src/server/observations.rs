@@ -6,9 +6,9 @@ use axum::{
 };
 use utoipa_axum::routes;
 
-use super::{Routes, Worker};
+use super::{Routes, Worker, reading::read_in_turn};
 use crate::{
-    Client, Result,
+    Client, Reader, Result,
     json::{Fitted, Observation, Which},
 };
 
@@ -39,7 +39,6 @@ async fn observe(
     Path(job): Path<u64>,
     Json(observations): Json<Vec<Observation>>,
 ) -> Result<Json<Vec<Option<f64>>>> {
-    let reader = client.reader(job, Which::default()).await?;
-    let _turn = gateway.selections.acquire().await;
-    Ok(Json(reader.observe(&observations).await?))
+    let read = async |reader: Reader| reader.observe(&observations).await;
+    Ok(Json(read_in_turn(&client, &gateway.selections, job, Which::default(), read).await?))
 }

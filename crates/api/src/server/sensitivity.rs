@@ -18,7 +18,7 @@ use freewheel_protocol::ModelId;
 use futures::FutureExt;
 use utoipa_axum::routes;
 
-use super::{Gateway, Routes, Worker, blocks::receive};
+use super::{Gateway, Routes, Worker, blocks::receive, reading::read_in_turn};
 use crate::{
     Client, Error, Reader, Result, blocking,
     json::{BlockBudget, Changed, Gauging, GetGradient, GetPools, Measure, Which},
@@ -40,9 +40,8 @@ async fn measures(
     Path(job): Path<u64>,
     Json(objective): Json<Objective>,
 ) -> Result<Json<Vec<Measure>>> {
-    let reader = client.reader(job, Which::default()).await?;
-    let _turn = gateway.surveys.acquire().await;
-    Ok(Json(reader.measure(objective).await?))
+    let read = async |reader: Reader| reader.measure(objective.clone()).await;
+    Ok(Json(read_in_turn(&client, &gateway.surveys, job, Which::default(), read).await?))
 }
 
 /// One block's part in those flows.

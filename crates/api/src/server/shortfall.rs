@@ -12,9 +12,9 @@ use freewheel_model::{
 use freewheel_protocol::ModelId;
 use utoipa_axum::routes;
 
-use super::{Routes, Worker};
+use super::{Routes, Worker, reading::read_in_turn};
 use crate::{
-    Client, Error, Result, blocking,
+    Client, Error, Reader, Result, blocking,
     json::{BlockShortfall, ShortWell, Shortfall, Which},
 };
 
@@ -30,9 +30,8 @@ async fn shortfall(
     Extension(client): Extension<Client>,
     Path(job): Path<u64>,
 ) -> Result<Json<Shortfall>> {
-    let reader = client.reader(job, Which::default()).await?;
-    let _turn = gateway.surveys.acquire().await;
-    Ok(Json(reader.shortfall(Shortfall::MOST_LISTED).await?))
+    let read = async |reader: Reader| reader.shortfall(Shortfall::MOST_LISTED).await;
+    Ok(Json(read_in_turn(&client, &gateway.surveys, job, Which::default(), read).await?))
 }
 
 /// Those of one block.

@@ -16,9 +16,9 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::{Routes, Worker, admission::Answers, ranges};
+use super::{Routes, Worker, admission::Answers, ranges, reading::read_in_turn};
 use crate::{
-    Client, Error, Progress, Result,
+    Client, Error, Progress, Reader, Result,
     json::{Job, JobState, MOST_VALUES, Map, StoredVector, Verification, Which},
 };
 
@@ -141,9 +141,8 @@ async fn zones(
     Query(which): Query<Which>,
     Json(zones): Json<Vec<Zone>>,
 ) -> Result<Bytes> {
-    let reader = client.reader(id, which).await?;
-    let _turn = gateway.selections.acquire().await;
-    Ok(Slab::from(reader.zones_with_nan(&zones).await?).bytes().clone())
+    let read = async |reader: Reader| reader.zones_with_nan(&zones).await;
+    Ok(Slab::from(read_in_turn(&client, &gateway.selections, id, which, read).await?).bytes().clone())
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -163,8 +162,8 @@ async fn map(
     Query(Layer { layer }): Query<Layer>,
     Query(which): Query<Which>,
 ) -> Result<Json<Map>> {
-    let _turn = gateway.surveys.acquire().await;
-    Ok(Json(client.reader(id, which).await?.map(layer.unwrap_or(0), MAP_SIDE).await?))
+    let read = async |reader: Reader| reader.map(layer.unwrap_or(0), MAP_SIDE).await;
+    Ok(Json(read_in_turn(&client, &gateway.surveys, id, which, read).await?))
 }
 
 /// Recomputes the residual from what is stored, on the workers that hold it.
@@ -177,6 +176,6 @@ async fn verify(
     Query(which): Query<Which>,
 ) -> Result<Json<Verification>> {
     let which = Which { witness: None, fence: None, ..which };
-    let _turn = gateway.surveys.acquire().await;
-    Ok(Json(client.reader(id, which).await?.verify(&Progress::default()).await?))
+    let read = async |reader: Reader| reader.verify(&Progress::default()).await;
+    Ok(Json(read_in_turn(&client, &gateway.surveys, id, which, read).await?))
 }

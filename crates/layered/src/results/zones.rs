@@ -31,7 +31,7 @@ enum Array {
 }
 
 /// The zones of a window, by layer, row and column: each number, and how often it comes in a row. So few bytes travel.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ZoneRuns {
     window: Tile,
     layers: u32,
