@@ -6,7 +6,7 @@
 //! But a film feeds the pond below it and feels nothing in return. The tier above may stir such films, and so keep the pond from rest.
 //! So a body that has not cured its stall *grows*, over any ground, until that tier's errors are too far away to matter.
 
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::collections::{BTreeSet, BinaryHeap};
 
 use freewheel_numerics::grid::Place;
 
@@ -43,7 +43,8 @@ pub(super) struct Search {
     pub seed: Place,
     /// How many bodies there have failed to cure the stall.
     growth: u32,
-    stacks: BTreeMap<Place, Stack>,
+    /// In order.
+    stacks: Vec<Stack>,
     asked: BTreeSet<Square>,
     pub awaited: BTreeSet<Square>,
     /// How many squares to fetch beyond those that are missed: of the frame, and of others.
@@ -61,13 +62,12 @@ pub(super) enum Found {
 
 /// Those of some squares, in order.
 pub(super) fn places_in(squares: impl Iterator<Item = Place>) -> Vec<Place> {
-    let of_square = |corner: Place| {
-        let [y, x] = corner.map(|it| it / SIDE * SIDE);
-        (0..SIDE * SIDE).map(move |k| [y + k / SIDE, x + k % SIDE])
-    };
-    let mut places = Vec::from_iter(squares.flat_map(of_square));
-    places.sort_unstable();
-    places.dedup();
+    let (corners, mut places) = (Vec::from_iter(BTreeSet::from_iter(squares.map(corner))), Vec::new());
+    for row in corners.chunk_by(|a, b| a[0] == b[0]) {
+        for down in 0..SIDE {
+            row.iter().for_each(|&[y, x]| places.extend((0..SIDE).map(|across| [y + down, x + across])));
+        }
+    }
     places
 }
 
@@ -81,7 +81,7 @@ impl Search {
     pub fn receive(&mut self, neighbour: usize, squares: &[Place], stacks: &[Stack]) {
         let wanted = BTreeSet::from_iter(squares.iter().filter(|&&it| self.awaited.remove(&(Some(neighbour), it))));
         let is_wanted = |stack: &&Stack| wanted.contains(&corner(stack.place)) && stack.is_sound();
-        self.stacks.extend(stacks.iter().filter(is_wanted).map(|stack| (stack.place, stack.clone())));
+        Stack::merge(&mut self.stacks, stacks.iter().filter(is_wanted).cloned());
     }
 
     pub fn advance(&mut self, system: &System, x: &[f64], neighbours: &[Neighbour], flows: &mut Flows) -> Found {
@@ -100,10 +100,9 @@ impl Search {
                 break;
             }
             let own = Stack::copy(system, x, places_in(fetched.iter().map(|it| it.1)).into_iter(), &mut flows.excerpt);
-            self.stacks.extend(own.into_iter().map(|stack| (stack.place, stack)));
+            Stack::merge(&mut self.stacks, own);
 
-            let lacking = |stack: &Stack| Vec::from_iter(stack.neighbours().filter(|it| !self.stacks.contains_key(it)));
-            let (free, rim): (Vec<_>, Vec<_>) = self.stacks.values().partition(|stack| lacking(stack).is_empty());
+            let ([free, rim], lacking) = Stack::free_and_rim(&self.stacks);
             let Ok(seed) = free.binary_search_by_key(&self.seed, |it| it.place) else { return Found::Nothing };
             flows.excerpt.is_upstream = system.tile.is_upstream;
             let heads = Stack::join(&free, &rim, &mut flows.excerpt);
@@ -111,12 +110,11 @@ impl Search {
             flows.evaluate();
             let (distances, mut reach) = distances(flows, seed + 1, self.growth);
             missed.clear();
-            for (stack, &distance) in rim.iter().zip(&distances[free.len() + 1..]).filter(|it| it.1.is_finite()) {
-                for place in lacking(stack) {
-                    match holder(place).map(|it| (it, corner(place))).filter(|it| !self.asked.contains(it)) {
-                        Some(square) => missed.push(square),
-                        None => reach = reach.min(distance),
-                    }
+            let lacking = lacking.into_iter().map(|(k, place)| (distances[1 + free.len() + k], place));
+            for (distance, place) in lacking.filter(|it| it.0.is_finite()) {
+                match holder(place).map(|it| (it, corner(place))).filter(|it| !self.asked.contains(it)) {
+                    Some(square) => missed.push(square),
+                    None => reach = reach.min(distance),
                 }
             }
             let within = free.iter().zip(&distances[1..]).filter(|it| it.1.is_finite());

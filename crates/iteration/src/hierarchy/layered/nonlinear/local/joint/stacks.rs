@@ -35,6 +35,24 @@ pub(super) fn round([y, x]: Place) -> [Place; 4] {
     [[y.wrapping_sub(1), x], [y, x.wrapping_sub(1)], [y, x.wrapping_add(1)], [y.wrapping_add(1), x]]
 }
 
+/// For each of some `stacks`, where its four neighbours come `among` others. Both are in order, so one pass finds them all.
+fn beside<'a>(stacks: &'a [&Stack], among: &'a [&Stack]) -> impl Iterator<Item = [Option<usize>; 4]> {
+    let (places, mut next) = (Vec::from_iter(among.iter().map(|it| rank(it.place))), [0; 4]);
+    stacks.iter().map(move |stack| {
+        let mut found = [None; 4];
+        // A place beyond the grid's edge has wrapped round, and would be out of order.
+        for (side, place) in round(stack.place).into_iter().enumerate().filter(|it| !it.1.contains(&u32::MAX)) {
+            next[side] += places[next[side]..].iter().take_while(|&&other| other < rank(place)).count();
+            found[side] = (places.get(next[side]) == Some(&rank(place))).then_some(next[side]);
+        }
+        found
+    })
+}
+
+fn rank([y, x]: Place) -> u64 {
+    u64::from(y) << 32 | u64::from(x)
+}
+
 impl Stack {
     /// Those at some `places` inside the frame's ring, which are in order.
     pub fn copy(system: &System, x: &[f64], places: impl Iterator<Item = Place>, excerpt: &mut Excerpt) -> Vec<Self> {
@@ -58,22 +76,38 @@ impl Stack {
             && self.cells.last().is_some_and(|lowest| lowest.conductances[2] == 0.0)
     }
 
-    pub fn neighbours(&self) -> impl Iterator<Item = Place> {
-        (0..).zip(round(self.place)).filter(|&(side, _)| self.sides >> side & 1 == 1).map(|it| it.1)
+    /// Adds `more` to some that are in order, and keeps them so.
+    pub fn merge(stacks: &mut Vec<Self>, more: impl IntoIterator<Item = Self>) {
+        stacks.extend(more);
+        stacks.sort_by_key(|it| rank(it.place));
+        stacks.dedup_by_key(|it| it.place);
+    }
+
+    /// Divides some that are in order into those that have all their neighbours among them, and the others. Also returns the
+    /// neighbours that those lack, each after its stack's number among the others.
+    pub fn free_and_rim(stacks: &[Self]) -> ([Vec<&Self>; 2], Vec<(usize, Place)>) {
+        let (stacks, [mut free, mut rim], mut lacking) = (Vec::from_iter(stacks), [const { Vec::new() }; 2], Vec::new());
+        for (&stack, found) in stacks.iter().zip(beside(&stacks, &stacks)) {
+            let (before, lacks) = (lacking.len(), |&side: &usize| stack.sides >> side & 1 == 1 && found[side].is_none());
+            lacking.extend((0..4).filter(lacks).map(|side| (rim.len(), round(stack.place)[side])));
+            if lacking.len() == before { free.push(stack) } else { rim.push(stack) }
+        }
+        ([free, rim], lacking)
     }
 
     /// Makes an excerpt of some that are `free` and of their `rim`, both in order. Returns the heads, which the rows' slots index.
     pub fn join(free: &[&Self], rim: &[&Self], excerpt: &mut Excerpt) -> Vec<f64> {
-        let find = |among: &[&Self], place: Place| among.binary_search_by_key(&place, |it| it.place).ok();
-        let number = |place| find(free, place).or_else(|| Some(free.len() + find(rim, place)?)).map(|k| k as u32 + 1);
         let (stacks, is_upstream) = (Vec::from_iter(free.iter().chain(rim)), excerpt.is_upstream);
         let (mut heads, mut end) = (Vec::new(), 1);
         excerpt.clear();
         excerpt.columns.push(Column::default());
-        for stack in &stacks {
-            let (beside, first) = (round(stack.place).map(|place| number(place).unwrap_or(NOBODY)), end);
-            end += stack.layers.count_ones();
-            excerpt.columns.push(Column { of_tile: u32::MAX, rows: [first, end], beside });
+        for some in [free, rim] {
+            for (stack, (of_free, of_rim)) in some.iter().zip(beside(some, free).zip(beside(some, rim))) {
+                let number = |side: usize| of_free[side].or(of_rim[side].map(|k| free.len() + k));
+                let (beside, first) = ([0, 1, 2, 3].map(|side| number(side).map_or(NOBODY, |k| k as u32 + 1)), end);
+                end += stack.layers.count_ones();
+                excerpt.columns.push(Column { of_tile: u32::MAX, rows: [first, end], beside });
+            }
         }
         (excerpt.free_columns, excerpt.free_rows) =
             (1..free.len() + 1, 1..excerpt.columns[free.len()].rows().end.max(1));
