@@ -86,9 +86,11 @@ impl Stack {
     /// Divides some that are in order into those that have all their neighbours among them, and the others. Also returns the
     /// neighbours that those lack, each after its stack's number among the others.
     pub fn free_and_rim(stacks: &[Self]) -> ([Vec<&Self>; 2], Vec<(usize, Place)>) {
-        let (stacks, [mut free, mut rim], mut lacking) = (Vec::from_iter(stacks), [const { Vec::new() }; 2], Vec::new());
+        let (stacks, [mut free, mut rim], mut lacking) =
+            (Vec::from_iter(stacks), [const { Vec::new() }; 2], Vec::new());
         for (&stack, found) in stacks.iter().zip(beside(&stacks, &stacks)) {
-            let (before, lacks) = (lacking.len(), |&side: &usize| stack.sides >> side & 1 == 1 && found[side].is_none());
+            let (before, lacks) =
+                (lacking.len(), |&side: &usize| stack.sides >> side & 1 == 1 && found[side].is_none());
             lacking.extend((0..4).filter(lacks).map(|side| (rim.len(), round(stack.place)[side])));
             if lacking.len() == before { free.push(stack) } else { rim.push(stack) }
         }
