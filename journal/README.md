@@ -164,6 +164,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | The checks | |
 | --- | --- |
 | [the-critical-path.md](the-critical-path.md) | Starting a warm night block by block, and sending most of its result before the end |
+| [ten-billion-cells.md](ten-billion-cells.md) | What one machine showed of that size: the census, 32-bit counts, memory and disk against admission |
 | [standbys.md](standbys.md) | Keeping units ready on a second worker, so that a lost or slow one costs a tenth of a night |
 | [faults-in-the-forecast.md](faults-in-the-forecast.md) | What a lost or slow machine costs a night, two mends, and pacing the rings that a lead relays |
 | [moving-from-a-lost-site.md](moving-from-a-lost-site.md) | How long to wait for a site, and moving back |

@@ -16,7 +16,7 @@ It has half of a real machine's result to send, no slow start, and cores that ne
 
 On the 54 machines, three warm nights with these changes had swept on half of the machines after 1.3 to 1.6 s, and on all after 1.8 to 3.7. Other fleets had taken 2.1 to 3.8 s, and 3.5 to 8.2.
 Those nights ended 1.8 to 3.0 s after their calls, without bases. They were acknowledged 1.8 to 3.3 s after their orders, and the client had waited 0.9 s before the order, which we did not trace.
-Machines still sent 130 to 185 MB/s as each began: spares that were under way are not called back.
+Machines still sent 130 to 185 MB/s as each began. We took that for spares, but it is [the forcing](ten-billion-cells.md#cheaper-nights).
 
 Simulated, with all but the last, the median block first sweeps at 0.88 s for 1.09, and the night takes 5.70 s for 5.87.
 
