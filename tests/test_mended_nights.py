@@ -1,11 +1,14 @@
 """What is made for a night serves the submission that caused it, and no other."""
 
+import numpy as np
 import pytest
+import xarray as xr
 
 import freewheel
 from freewheel import BadInput, layered
 from local_cluster import LocalCluster
-from test_nights import write_stresses
+from support import freewheel as command
+from test_nights import STRESSES, write_stresses
 from test_zarr import plain, write
 
 
@@ -31,6 +34,26 @@ def test_a_night_begins_before_it_is_submitted_and_keeps_that_run(tmp_path, monk
         connected.load("plain", write(model, tmp_path / "model.zarr"), blocks=12)
         layered.night("plain", store, connected)
         assert any("kept the run that it had begun" in log.read_text() for log in cluster.folder.glob("worker*/log"))
+
+
+@pytest.mark.parametrize("is_sealed", [False, True])
+def test_so_does_a_night_with_other_rivers_and_it_is_made_once(tmp_path, monkeypatch, is_sealed):
+    monkeypatch.setenv("FREEWHEEL_LOG", "info,timeline=debug")
+    model = plain(60)
+    stage = xr.where((model.y == 800) & (model.layer == 1), 24.0, np.nan)
+    model = model.assign(river_stage=stage, river_bottom=stage - 3, river_conductance=30.0)
+    tonight, store = model.assign(river_stage=stage + 1), tmp_path / "night.zarr"
+    tonight[[*STRESSES, "river_stage"]].to_zarr(store, write_empty_chunks=True)
+    if is_sealed:
+        command("seal", store)
+    with LocalCluster(tmp_path, "--workers=6") as cluster:
+        connected = freewheel.connect(cluster.apis, cluster.authority.parent)
+        connected.load("rivers", write(model, tmp_path / "model.zarr"), blocks=12)
+        night = layered.night("rivers", store, connected)
+        logs = "".join(log.read_text() for log in cluster.folder.glob("worker*/log"))
+        assert "kept the run that it had begun" in logs and "gave up a run" not in logs
+        (loaded,) = layered.simulate(write(tonight, tmp_path / "whole.zarr"), connected, name="loaded")
+        np.testing.assert_allclose(night.window(), loaded.window(), atol=1e-4)
 
 
 def test_a_night_of_more_files_than_the_leads_would_list_has_the_same_equations(connected, tmp_path):

@@ -1,5 +1,7 @@
 //! What one job takes from Zarr in place of what its stored model has: another night's stresses, a time step's, or changes.
 
+mod foresight;
+
 use std::collections::BTreeMap;
 
 use freewheel_model::{

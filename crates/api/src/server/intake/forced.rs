@@ -6,14 +6,17 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use freewheel_layered::{Departure, Stresses};
-use freewheel_model::{Edit, Forcing, Hash, InactiveWells, Layout};
+use freewheel_model::{Edit, Forcing, Hash, InactiveWells, Layout, Origin};
 use freewheel_problem::{Problem, Submission};
 use freewheel_protocol::{Difference, ModelId};
-use futures::{FutureExt, TryFutureExt, future};
+use futures::{
+    FutureExt, TryFutureExt,
+    future::{self, Either},
+};
 
 use super::{Intake, admit::Notes};
 use crate::{
-    Error, ErrorKind, Result,
+    Error, ErrorKind, Result, blocking,
     client::{PastOrder, RhsOrder, Sources, grown, origin, origin_to_assemble, origin_to_read_again},
     json::{Changed, Forced, Job, Model, Recipe, multipliers},
 };
@@ -86,8 +89,8 @@ impl Intake {
             let departure = Departure { forcing: forcing.clone(), replaced: replaced.clone(), multipliers, changes };
             let forced = Forced { grown: submission.grown.clone(), model, departure, marks: Vec::new() };
             let (name, recipe) = (&model.to_string(), &Recipe::Forced(forced, request.edits.clone()));
-            let maker =
-                &self.asker(submission, ModelId(model), replaced.is_empty() && !request.changes_variables()).await;
+            let keeps_matrix = Stresses::likely_keeps_matrix(layout, &replaced) && !request.changes_variables();
+            let maker = &self.asker(submission, ModelId(model), keeps_matrix).await;
             let if_foreseen = move |it: Approval| match it.replaced == replaced {
                 true => future::ok(it.sources).left_future(),
                 false => future::pending().right_future(),
@@ -106,18 +109,22 @@ impl Intake {
             let order = RhsOrder { maker, model, key, layout, recipe, past };
             client.until_uploaded(|| client.submit_made(order, sources.clone(), admit)).await
         };
-        // Most nights replace no boundary, and are made while their stores are still being compared.
-        let mut hopeful = Box::pin(future::maybe_done(on(model.id, Vec::new())));
+        // A night is made while the copies of its store are still being compared.
+        let foreseen = match future::select(approval.clone(), likely_replaced(origin, forcing.as_ref()).boxed()).await {
+            Either::Left((approval, _)) => approval?.replaced,
+            Either::Right((foreseen, _)) => foreseen,
+        };
+        let mut hopeful = Box::pin(future::maybe_done(on(model.id, foreseen.clone())));
         future::select(approval.clone(), hopeful.as_mut()).await;
         // A copy that is stale explains more than whatever it made go wrong.
         let Approval { replaced, .. } = approval.clone().await?;
-        if !replaced.is_empty() {
+        if replaced != foreseen {
             drop(hopeful);
             return Box::pin(on(model.id, replaced)).await;
         }
         hopeful.as_mut().await;
         let job = hopeful.as_mut().take_output().expect("it has ended");
-        let Err(Error { kind: ErrorKind::Conflict, .. }) = job else { return job };
+        let (Err(Error { kind: ErrorKind::Conflict, .. }), []) = (&job, &replaced[..]) else { return job };
         match self.older_model_of(key, model.id).await? {
             Some((_, Difference::Conductivity)) if !request.conductivity.is_empty() && request.changes.is_empty() => {
                 self.submit_scaled(model, submission).await
@@ -144,4 +151,11 @@ impl Intake {
         changed.fields = found.into_iter().map(|(path, contents)| (path, contents.variables)).collect();
         Ok((changed, hashed))
     }
+}
+
+/// Whatever is wrong with the store is told when its copies are compared.
+async fn likely_replaced(origin: &Origin, forcing: Option<&Forcing>) -> Vec<String> {
+    let Some(Forcing::Stresses(path, _)) = forcing else { return Vec::new() };
+    let (origin, path) = (origin.clone(), path.clone());
+    blocking(move || Ok(Stresses::likely_replaced(&origin, &path)?)).await.unwrap_or_default()
 }
