@@ -78,6 +78,16 @@ fn thin_soil_on_tight_rock_dries_and_fills_without_swinging() {
 }
 
 #[test]
+fn a_water_table_that_cuts_across_many_layers_is_not_held_back_by_the_films_where_it_does() {
+    let depths = Vec::from_iter((1..=12).map(|layer| 4.0 * f64::from(layer)));
+    let store = drained(64, &depths, 1e3, |y, x| 100.0 + 8.0 * waves(y, x, 6.0) + 0.3 * x)
+        .with("k", CELLS, |[y, x, layer]| 10.0 * waves(x + 9.0 * layer, y, 4.0).exp())
+        .with("convertible", &[], |_| 1.0)
+        .with("recharge", &[], |_| 5e-5);
+    assert_solved_within(29.0, &store, &[1]);
+}
+
+#[test]
 fn hundreds_of_islets_are_each_held_by_the_sea() {
     let store = Store::new(120, 1)
         .with("active", PLAN, |[y, x, _]| (x < 20.0 || waves(y * y, x * x, 1.7) > 0.5).into())
