@@ -18,7 +18,7 @@ const HEIRS: usize = 3;
 pub(super) const SLUGGISH: f64 = 0.45;
 /// One that holds such a post already gives it up only below this share. Sharing a core halves a worker's speed.
 const CRAWL: f64 = 0.28;
-/// So many give their lead a core's work, and a choice of where that is done.
+/// Among so many, it is worth choosing which machine leads.
 const MEMBERS_TO_CHOOSE_FROM: usize = 16;
 /// A lead with so many can relay while it runs a top.
 pub(super) const THREADS_FOR_A_LEAD: u16 = 4;

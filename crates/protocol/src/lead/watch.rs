@@ -11,6 +11,8 @@ use crate::{
 };
 
 const MOST_TOLD_THE_MEMBERS: usize = 64;
+/// Relaying for so many takes half a core, so a lead that is merely slow cannot keep up.
+const MEMBERS_FOR_A_CORE: usize = 32;
 
 impl Lead {
     pub(super) fn keep_watch(&mut self, now: Time, beat: Option<Duration>, directory: &Directory, post: &mut Post) {
@@ -75,7 +77,10 @@ impl Lead {
         if !self.placements.is_empty() {
             self.abdication.settle_in();
         }
-        let crawls = self.quarantine.has(now, post.me(), Ailment::Crawling) && self.lateness.is_still_slow(post.me());
+        let has = |ailment| self.quarantine.has(now, post.me(), ailment);
+        let is_too_slow =
+            has(Ailment::Crawling) || has(Ailment::Slow) && self.members.alive.len() >= MEMBERS_FOR_A_CORE;
+        let crawls = is_too_slow && self.lateness.is_still_slow(post.me());
         let is_idle =
             !self.is_busy() && self.silent_sites.is_empty() && self.casts.values().all(|cast| !cast.work.running);
         let should_go = |comparison| self.abdication.is_due(now, comparison, is_idle, crawls || way_out.is_some());

@@ -12,6 +12,9 @@ const BUSY_BEATS_PER_IDLE: u32 = 9;
 const BEAT_PER_MEMBER: Duration = Duration::from_micros(500);
 /// Silence is not suspicious before this many busy beats, since the larger a site, the more of its machines stall.
 const LEAST_SILENT_BEATS: u32 = 10;
+/// But a job on more machines is no longer. So beyond this time, a few beats are enough.
+const AMPLE_SILENCE: Duration = Duration::from_secs(1);
+const FEWEST_SILENT_BEATS: u32 = 4;
 /// A worker that wakes this much later than it meant to was paused or starved.
 const LAPSE: Duration = Duration::from_millis(50);
 const ABSENCE: Duration = Duration::from_secs(1);
@@ -31,8 +34,13 @@ impl Running {
     /// Fits the beat, and the silence that is put up with, to the site's size and its work.
     pub(super) fn set_beat(&mut self, now: Time) {
         self.beat = self.choose_beat();
-        let least_silence = (self.busy_beat() * LEAST_SILENT_BEATS).max(self.host.stake(now));
-        self.post.suspect_no_sooner_than(least_silence);
+        let (beat, is_in_a_job) = (self.busy_beat(), self.is_in_a_job());
+        let enough = if is_in_a_job { AMPLE_SILENCE.max(beat * FEWEST_SILENT_BEATS) } else { Duration::MAX };
+        self.post.suspect_no_sooner_than((beat * LEAST_SILENT_BEATS).min(enough).max(self.host.stake(now)));
+    }
+
+    pub(super) fn is_in_a_job(&self) -> bool {
+        self.host.is_busy()
     }
 
     pub(super) fn is_busy(&self) -> bool {

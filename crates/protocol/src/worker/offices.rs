@@ -29,6 +29,7 @@ const MEMBERS_PER_PATIENCE: u32 = 100;
 const MOST_PATIENCE: u32 = 4;
 /// However large the site, those who are next in line for a seat put up with no more silence from a holder that has been prompt.
 const LONGEST_SILENCE: Duration = Duration::from_millis(3500);
+const LONGEST_SILENCE_IN_A_JOB: Duration = Duration::from_millis(1500);
 /// How often a site's first heir calls on the other sites' leads.
 const KEEP_IN_TOUCH: Duration = Duration::from_secs(10);
 /// How often a lead reads the seats, in case it has been deposed by someone who does not know of it, the lineage,
@@ -65,8 +66,9 @@ impl Running {
     }
 
     fn has_given_up_on(&self, now: Time, holder: WorkerId) -> bool {
+        let longest = if self.is_in_a_job() { LONGEST_SILENCE_IN_A_JOB } else { LONGEST_SILENCE };
         match self.is_an_heir() || self.lead.is_some() {
-            true => self.post.is_silent_for(now, holder, self.patience(), LONGEST_SILENCE.max(self.host.stake(now))),
+            true => self.post.is_silent_for(now, holder, self.patience(), longest.max(self.host.stake(now))),
             false => self.post.is_silent(now, holder, self.patience()),
         }
     }

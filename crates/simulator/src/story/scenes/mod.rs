@@ -8,6 +8,7 @@ mod expiry;
 mod floor;
 mod guests;
 mod identity;
+mod large_sites;
 mod long_work;
 mod memory;
 mod newton;
