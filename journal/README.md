@@ -120,6 +120,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | The runtime and the fronts | |
 | --- | --- |
 | [large-sites.md](large-sites.md) | What grew with the square of the fleet, and the deputies that spare a lead |
+| [more-machines.md](more-machines.md) | Seats, noticing and relief on hundreds of small machines |
 | [whole-machines.md](whole-machines.md) | One worker for each machine: its threads, its one heap, and the folders that it takes over |
 | [gateways.md](gateways.md) | One opening in each firewall |
 | [guests.md](guests.md) | A scheduler's nodes, which compute and keep nothing |

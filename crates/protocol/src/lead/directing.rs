@@ -135,7 +135,7 @@ impl Lead {
 
             let is_on_its_way = host != home && rows.is_some() && home_is_ready;
             if is_on_its_way
-                && self.relief.has_acted_in(&order.work)
+                && self.relief.has_sent(unit, &order.work)
                 && joined_underway
                 && cast.can_have_standbys()
                 && cast.is_worth_moving(unit, were_hot.get(&unit) == Some(&home), post)

@@ -145,6 +145,32 @@ fn a_block_that_is_nearly_done_stays_on_its_slow_host() {
     assert_eq!(late_beginnings(2, 5), []);
 }
 
+#[test] // N1035
+fn relieving_one_host_sends_no_blocks_to_another_that_has_just_come_back() {
+    play(4, 4, BASIN, async |nights, _| {
+        let simulation = nights.simulation;
+        simulation.sleep(DAY).await;
+        let (job, returner) = (nights.submit(2, None).await?, nights.follower());
+        simulation.world().crash(returner, Death::Killed);
+        simulation.sleep(5 * GLANCE).await;
+        simulation.world().start(returner);
+        while estimate(&nights.client).await?.is_none() {
+            simulation.sleep(GLANCE).await;
+        }
+        let leads = simulation.world().seated("lead/");
+        let slow = (0..4).map(Node).rfind(|node| !leads.contains(node) && *node != returner).expect("there are four");
+        // With its share of the other's blocks, any slower would make it a straggler, whose blocks go to anybody.
+        simulation.world()[slow].throttle = 1.6;
+        simulation.world().late_beginnings.clear();
+        while estimate(&nights.client).await?.is_none_or(|it| it > 1e-6) {
+            simulation.sleep(GLANCE).await;
+        }
+        let takers = BTreeSet::from_iter(simulation.world().late_beginnings.iter().map(|&(node, _)| node));
+        assert!(!takers.is_empty() && !takers.contains(&returner), "{takers:?}");
+        see_certified(&nights.client, job).await.map(drop)
+    });
+}
+
 /// In a night in which a machine turns slow after so many digits.
 fn late_beginnings(seed: u64, digits: i32) -> Vec<(Node, UnitId)> {
     play(seed, 4, BASIN, async move |nights, _| {
