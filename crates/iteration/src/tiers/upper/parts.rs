@@ -28,6 +28,8 @@ pub(super) struct Parts {
     /// Whether the sums have changed since they were last taken.
     pub has_new_links: bool,
     has_new_ground: bool,
+    /// A cycle on the present levels has gone uphill.
+    is_refuted: bool,
 }
 
 struct Part {
@@ -62,7 +64,15 @@ impl Parts {
     pub fn new(union: Union, pieces: Vec<Piece>, whole: &Csr, is_nonlinear: bool) -> Self {
         let nonlinear = pieces.into_iter().filter(|_| is_nonlinear).map(|piece| Part::new(piece.matrix)).collect();
         let linear = (!is_nonlinear).then(|| Balance::new(whole.view()));
-        Self { union, linear, b: Slab::default(), nonlinear, has_new_links: false, has_new_ground: false }
+        Self {
+            union,
+            linear,
+            b: Slab::default(),
+            nonlinear,
+            has_new_links: false,
+            has_new_ground: false,
+            is_refuted: false,
+        }
     }
 
     pub fn is_nonlinear(&self) -> bool {
@@ -98,6 +108,12 @@ impl Parts {
         }
     }
 
+    /// Has the levels built again, on all the links that are known, unless they already are.
+    pub fn refute_levels(&mut self) {
+        self.is_refuted = self.nonlinear.iter().any(|part| !part.growth.links.is_empty() || !part.told.is_empty());
+        self.has_new_links |= self.is_refuted;
+    }
+
     /// Whether each point is used by a unit whose part of the levels is no longer that of set-up.
     pub fn revised_points(&self) -> Vec<bool> {
         let mark = |part: &Part| vec![f64::from(!Arc::ptr_eq(&part.built, &part.original)); part.ground.len()];
@@ -111,12 +127,18 @@ impl Parts {
         let is_outdated = |part: &Part| !Arc::ptr_eq(&part.built, &part.latest);
         let is_urgent = |part: &Part| part.urgency > 0 && part.growth.misfits > 0;
         let misfits: usize = self.nonlinear.iter().map(|part| part.growth.misfits).sum();
-        let rebuilds = self.nonlinear.iter().any(is_outdated)
-            && (tolerated.is_none_or(|tolerated| misfits > tolerated) || self.nonlinear.iter().any(is_urgent));
+        let is_refuted = std::mem::take(&mut self.is_refuted);
+        let rebuilds = is_refuted
+            || self.nonlinear.iter().any(is_outdated)
+                && (tolerated.is_none_or(|tolerated| misfits > tolerated) || self.nonlinear.iter().any(is_urgent));
         let mut links = Vec::new();
         for (k, part) in self.nonlinear.iter_mut().enumerate() {
-            if rebuilds && is_outdated(part) {
-                (part.built, part.growth) = (Arc::clone(&part.latest), Growth::default());
+            // Links that are told again then count twice, which only shortens the steps there.
+            let told = if is_refuted { std::mem::take(&mut part.told) } else { Vec::new() };
+            if rebuilds && is_outdated(part) || !told.is_empty() {
+                part.built =
+                    if told.is_empty() { Arc::clone(&part.latest) } else { with_links(&part.latest, &told).into() };
+                part.growth = Growth::default();
                 part.balance = Balance::new(part.built.view());
                 part.balance.set_ground(&part.ground);
             }
@@ -166,10 +188,27 @@ impl Parts {
         }
     }
 
+    /// `vᵀA v`, for a nonlinear system.
+    pub fn energy(&self, v: &[f64]) -> f64 {
+        let of_part = |(k, part): (usize, &Part)| {
+            let v = self.union.select(k, v);
+            let (zeros, mut product) = (vec![0.0; v.len()], vec![0.0; v.len()]);
+            part.balance.add_to(&zeros, &v, &mut product);
+            v.iter().zip(product).map(|(v, product)| v * product).sum::<f64>()
+        };
+        self.nonlinear.iter().enumerate().map(of_part).sum()
+    }
+
     /// The mean of the coarse values in a nonlinear share from each unit.
     pub fn mean_values(&self, shares: &[Slab<f64>]) -> Vec<f64> {
         self.union.mean((0..).zip(shares).map(|(k, share)| Thirds::read(share, self.union.len_of(k)).values))
     }
+}
+
+fn with_links(a: &Csr, links: &[Link]) -> Csr {
+    let of_link =
+        |&(i, j, c): &Link| [(i, i, c), (j, j, c), (i, j, -c), (j, i, -c)].into_iter().take(if i == j { 1 } else { 4 });
+    a.view().sum(summed(a.height(), links.iter().flat_map(of_link)).view())
 }
 
 impl Part {

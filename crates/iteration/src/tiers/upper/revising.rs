@@ -7,7 +7,7 @@
 //! Building levels again takes as long as fifty cycles, and among thousands of blocks some cell is always drying. But links that are
 //! too stiff only shorten a step. So a unit keeps its levels, and only adds to them the few links that have [grown](super::growth).
 //! It passes on what those add to its sketch, if that matters. It builds again only if that is quick, if its levels misfit
-//! many points, or if the values [creep](super::stall) where they misfit. While that goes on, one tier after another is urged to do the same.
+//! many points, if a cycle goes uphill, or if the values [creep](super::stall) where they misfit. While that goes on, one tier after another is urged to do the same.
 //! All of this is kept for later runs.
 
 use super::UpperUnit;

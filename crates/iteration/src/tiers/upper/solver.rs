@@ -26,6 +26,8 @@ use crate::{
 const MOST_MISFITS: f64 = 0.01;
 /// With no more points than this, that takes less than a round of sweeps, and no misfit is worth bearing.
 const FEW_POINTS: usize = 20_000;
+/// A move raises the energy if this part of it lies beyond the least.
+const OVERSHOOT: f64 = 0.5;
 /// A band narrows slowly, because some blocks round in bursts...
 const FADING: f64 = 0.997;
 /// ...but within one site a spike soon passes, and a band that stays wide holds up the last digits.
@@ -43,6 +45,9 @@ pub(super) struct Solver {
     pub has_switched: bool,
     /// A value for each of the children's points.
     pub u: Vec<f64>,
+    /// The squared residual that the last cycle began with, and whether that was more than the one before.
+    residual_squared: f64,
+    has_risen: bool,
     dead_band: Option<DeadBand>,
     /// A band on the children's shares, for a top that is alone. Its free points magnify their rounding too, and two blocks
     /// that share a lens of gravel seldom hold the same draw.
@@ -69,6 +74,8 @@ impl Solver {
             condensation,
             second_cycle: None,
             has_switched: false,
+            residual_squared: 0.0,
+            has_risen: false,
         }
     }
 
@@ -109,6 +116,7 @@ impl Solver {
             self.children.b = band.pass(self.children.b.clone(), &self.u);
         }
         let (residual, residual_squared) = self.condensation.descend(|it| self.children.residual(&self.u, it));
+        self.has_risen = residual_squared > std::mem::replace(&mut self.residual_squared, residual_squared);
         let kept = self.condensation.at_kept(&self.u);
         let mut share = self.share(&residual, &kept);
         if let Some(band) = &mut self.dead_band {
@@ -133,11 +141,28 @@ impl Solver {
     }
 
     pub fn ascend(&mut self, solution: &[f64]) {
+        let is_in_doubt = self.has_risen && self.children.is_nonlinear() && self.condensation.is_symmetric;
+        let before = is_in_doubt.then(|| self.u.clone());
         self.condensation.ascend(solution, &mut self.u);
         if let Some(cycle) = &mut self.second_cycle {
             let mut residual = vec![0.0; self.u.len()];
             self.children.residual(&self.u, &mut residual);
             cycle.improve(&residual, &mut self.u);
+        }
+        before.into_iter().for_each(|before| self.keep_downhill(&before));
+    }
+
+    /// Where a few links have grown manyfold since the levels were built, the cycles may diverge. So if the free points' move from
+    /// where they were `before` has raised the energy, they go to the least energy along it, and the levels are built again.
+    fn keep_downhill(&mut self, before: &[f64]) {
+        let (mut moves, mut residual) = (difference(&self.u, before), vec![0.0; before.len()]);
+        self.condensation.pinned().iter().for_each(|&point| moves[point as usize] = 0.0);
+        self.children.residual(&self.u, &mut residual);
+        let (slope, curvature) =
+            (moves.iter().zip(&residual).map(|(a, b)| a * b).sum::<f64>(), self.children.energy(&moves));
+        if curvature > 0.0 && -slope > OVERSHOOT * curvature {
+            self.u.iter_mut().zip(moves).for_each(|(u, moved)| *u += slope / curvature * moved);
+            self.children.refute_levels();
         }
     }
 

@@ -21,10 +21,14 @@ const ODD_POINT: u32 = 70 * SIDE + 70;
 
 /// A grid in which the links of one point are scaled.
 fn grid(scale: f64) -> Entries {
+    grid_of(|i, j| if i == ODD_POINT || j == ODD_POINT { scale } else { 1.0 })
+}
+
+fn grid_of(conductance: impl Fn(u32, u32) -> f64) -> Entries {
     let links = (0..SIDE * SIDE).flat_map(|i| [(i, i + 1), (i, i + SIDE)]);
     let within = links.filter(|&(i, j)| j < SIDE * SIDE && (j % SIDE != 0 || j != i + 1));
     let entries = within.flat_map(|(i, j)| {
-        let c = if i == ODD_POINT || j == ODD_POINT { scale } else { 1.0 };
+        let c = conductance(i, j);
         [(i, i, c), (j, j, c), (i, j, -c), (j, i, -c)]
     });
     entries.chain((0..SIDE).map(|i| (i, i, 1.0))).collect()
@@ -86,5 +90,39 @@ fn only_values_that_hardly_slow_down_creep() {
         let mut stall = Stall::default();
         let verdicts = Vec::from_iter((0..12).filter_map(|round| stall.note(1, 1, &[1.0, 1.0 + rate.powi(round)])));
         assert!(!verdicts.is_empty() && verdicts.iter().all(|it| matches!(it, Spell::CreepsAt(1)) == creeps));
+    }
+}
+
+/// The links of a small square range over a factor of a thousand, and `wetted` of ten are a hundred times stronger.
+fn rough_link(wetted: u32, i: u32, j: u32) -> f64 {
+    let dice = (i + 7 * j).wrapping_mul(0x9E37_79B9).rotate_left(13).wrapping_mul(0x85EB_CA6B) >> 16;
+    let is_rough = (70..82).contains(&(i / SIDE)) && (70..82).contains(&(i % SIDE));
+    if is_rough { 0.1_f64.powi((dice % 4) as i32) * if dice / 4 % 10 < wetted { 100.0 } else { 1.0 } } else { 1.0 }
+}
+
+#[test]
+fn levels_on_which_the_cycles_diverge_are_built_again() {
+    for is_told in [false, true] {
+        let (mut solver, [dry, wet]) = (solver(), [0, 2].map(|it| grid_of(|i, j| rough_link(it, i, j))));
+        assert!(solver.children.revise(0, Links { entries: Some(dry.clone()), ..Links::default() }));
+        solver.children.judge(Spell::CreepsAt(ODD_POINT));
+        solver.follow_links();
+        solver.children.judge(Spell::Brisk);
+        // A block sends its new matrix, and a middle block only the links that have grown.
+        let grown = dry.iter().zip(&wet).filter(|(old, new)| old.0 < old.1 && new.2 < old.2);
+        let added = grown.map(|(old, new)| (old.0, old.1, old.2 - new.2)).collect();
+        let links = match is_told {
+            true => Links { entries: Some(dry), added, ..Links::default() },
+            false => Links { entries: Some(wet.clone()), ..Links::default() },
+        };
+        assert!(solver.children.revise(0, links));
+        let (a, zeros, mut residual) = (summed(POINTS, wet.into_iter()), vec![0.0; POINTS], vec![0.0; POINTS]);
+        for _ in 0..40 {
+            solver.follow_links();
+            a.view().residual(&vec![1.0; POINTS], &solver.u, &mut residual);
+            let (share, _) = solver.descend([Thirds::write(&residual, &solver.u, &zeros).into()]);
+            solver.ascend_within(&share, &solver.condensation.at_kept(&solver.u));
+        }
+        assert!(squared_norm(&residual) < 1e-12, "{}", squared_norm(&residual));
     }
 }
