@@ -6,7 +6,7 @@ use super::{
     super::{
         System,
         excerpt::Excerpt,
-        leap::Patience,
+        leap::{Course, Patience},
         newton::{Newton, Stall},
     },
     letters::Heads,
@@ -28,6 +28,8 @@ pub(super) struct Body {
     /// For how many sweeps it has been left as it was.
     idle: u32,
     pub patience: Patience,
+    /// That of a leap which the last sweep could not finish.
+    course: Option<Course>,
     excerpt: Excerpt,
     /// For each of its columns but nobody's, and for each free one.
     places: Vec<Place>,
@@ -49,6 +51,7 @@ impl Body {
             age: 0,
             idle: 0,
             patience: Patience::default(),
+            course: None,
             excerpt,
             places,
             is_core,
@@ -117,8 +120,14 @@ impl Body {
         self.idle = if imbalance <= negligible { (self.idle + 1) % MOST_IDLE } else { 0 };
         let negligible = if self.idle > 0 { negligible } else { 0.0 };
         let stall = Stall { imbalance, enough: negligible.max(REDUCTION * imbalance) };
-        let left = newton.leap(stall, &mut self.heads, span, self.patience, budget);
-        self.patience.learn(stall, left);
+        let mut course = self.course.take().unwrap_or(Course::new(span));
+        // However much the others have spent, it gets on by a step.
+        *budget = free.len().max(*budget);
+        let left = newton.follow(&mut course, stall, &mut self.heads, span, self.patience, budget);
+        match course.is_unfinished() {
+            true => self.course = Some(course),
+            false => self.patience.learn(stall, left),
+        }
         let is_at_the_floor = self.idle == 0 && left > stall.enough && {
             newton.flows.read(&self.heads);
             newton.flows.evaluate() <= ROUNDINGS * newton.linear.take(&newton.flows, span)

@@ -31,7 +31,9 @@ use crate::{
 };
 
 /// A body grows if it is so many spells old and has not cured the stall.
-const LEAST_AGE: u32 = 3;
+const LEAST_AGE: u32 = 2;
+/// No other search begins for so many where one has found nothing.
+const PAUSE: u32 = 3;
 /// A body is not solved further than to this part of the block's residual.
 const NEGLIGIBLE: f64 = 0.1;
 /// A spell begins no more searches than this.
@@ -173,7 +175,7 @@ impl Joints {
     /// `span` is about how far the heads differ across the frame.
     pub fn solve(&mut self, system: &System, frame: &mut Frame, span: f64) {
         let x = frame.x_mut();
-        let (negligible, mut budget) = (NEGLIGIBLE * self.residual, 2 * leap::BUDGET);
+        let (negligible, mut budget) = (NEGLIGIBLE * self.residual, leap::BUDGET);
         let mut bodies = Vec::from_iter(std::mem::take(&mut self.bodies).into_iter().enumerate());
         // Those that are stuck get what the others leave.
         bodies.sort_by_key(|it| it.1.patience);
@@ -236,7 +238,7 @@ impl Joints {
     fn advance(&mut self, mut search: Search, system: &System, x: &[f64]) {
         match in_room(|room| search.advance(system, x, &self.neighbours, &mut room.flows)) {
             Found::Waiting => self.searches.push(search),
-            Found::Nothing => self.too_wide = (search.reached, LEAST_AGE),
+            Found::Nothing => self.too_wide = (search.reached, PAUSE),
             Found::Body(_) if self.is_a_seniors(system, search.seed) => {}
             Found::Body(mut body) => {
                 body.find_slots(system);

@@ -17,6 +17,8 @@ const LONGEST_SPELL: u32 = 60;
 /// A stretch stalls if its stir is this part of the last spell's, and this part of the worst stretch's, and more than the block's own residual.
 const SLOW: f64 = 0.3;
 const LEAST_OF_WORST: f64 = 0.1;
+/// A stir that wanders or goes round a cycle has good spells too. But it sets no record, and may go so many spells longer without one.
+const WANDERINGS: u32 = 2;
 /// On easy ground the tier above is more likely to be late than wrong, so a stall must last so many spells more.
 const SPELLS_ON_EASY_GROUND: u32 = 3;
 /// Under so many roundings, a stir is no trouble.
@@ -42,7 +44,10 @@ struct Cell {
 struct Stretch {
     /// In the last spell.
     stir: Option<f64>,
-    /// In how many more spells it has stalled than not, and how often that has been reported.
+    /// The last stir that was a gain on all before it, and how many spells have passed since.
+    record: Option<f64>,
+    wanderings: u32,
+    /// For how many spells running it has stalled, and how often that has been reported.
     stalls: u32,
     reports: u32,
 }
@@ -121,13 +126,15 @@ impl Watch {
         for (cells, it) in by_stretches().zip(&mut self.stretches) {
             let rounding = f64::EPSILON * cells.iter().map(|cell| cell.conductance * cell.former.abs()).sum::<f64>();
             let stir = sum(cells) / sweeps;
+            let matters = stir > (least / sweeps).max(FLOOR * rounding);
             let is_slow = it.stir.replace(stir).is_some_and(|before| stir > SLOW * before);
-            let stalls = is_slow && stir > (least / sweeps).max(FLOOR * rounding);
-            // A stir that wanders has good spells too, so one of those makes up for only one stall.
-            it.stalls = if stalls { it.stalls + 1 } else { it.stalls.saturating_sub(1) };
+            it.stalls = if is_slow && matters { it.stalls + 1 } else { 0 };
+            let is_record = it.record.is_none_or(|record| stir < SLOW * record);
+            (it.record, it.wanderings) = if is_record { (Some(stir), 0) } else { (it.record, it.wanderings + 1) };
             let worst = cells.iter().max_by(|a, b| a.stir.total_cmp(&b.stir)).expect("a stretch has cells");
-            if it.stalls > patience + it.reports + u32::from(worst.is_junior) {
-                (it.stalls, it.reports) = (0, it.reports + 1);
+            let borne = patience + it.reports + u32::from(worst.is_junior);
+            if it.stalls > borne || matters && it.wanderings > borne + WANDERINGS {
+                *it = Stretch { stir: it.stir, reports: it.reports + 1, ..Stretch::default() };
                 stalled.push((stir, worst.place));
             }
         }
