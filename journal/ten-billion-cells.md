@@ -25,11 +25,14 @@ The last two columns come from the refusal and the formulas.
 
 | Change | Why |
 | --- | --- |
-| Units above a grid's blocks count at 0.55 of their work, and a packed nonlinear cell at 15 bytes less | A site's quick machines offer about 800 GB. With 750 asked, the quickest could take only 6% more than the mean, and relief had no room |
+| From 100 million cells, units above a grid's blocks count at 0.55 of their work, and a packed confined cell at 17 bytes less | A site's quick machines offer about 800 GB. With 750 asked, the quickest could take only 6% more than the mean, and relief had no room |
 | A steady aquifer's tile is not charged for storage on disk | The model needed 22 GB free on each machine, of about 25 |
 | A top of three tiers or more takes ten children | A site with 2.4% more than an even share has over 4,096 blocks, which gave every site another tier. We did not measure what that would have cost |
 | A zone is sought only in the tiles beside it | Each block whose rows it crossed went through all of its cells: about 130 blocks at this width |
 | `bench/fleet check` takes a square for each core, and ends its squares where sites do | The balance takes 6 µs a place, so 10 s of 896 cores. By reading, its 100 s at two billion were that search, one square at a time, and border squares on the slow links |
+
+At first the lower estimate held for every size and layer. A tester's small models with no confined layer were then admitted and ran out of memory, in 8 jobs of 9 at the least limit that took them.
+So smaller models have the old estimate again. No large model has been run at its least limit.
 
 Standbys and spares needed nothing, by reading. Standbys stop at three quarters of the memory, and a disk takes spares only with 14 GB free, which leaves the slow machines'.
 

@@ -30,9 +30,11 @@ const VARIED_ONLY_LAYER_BYTES: f64 = 80.0;
 const NONLINEAR_BYTES: f64 = 20.0;
 const TANGENT_COLUMN_BYTES: f64 = 135.0;
 const TABLE_CELL_BYTES: f64 = 70.0;
-/// A nonlinear cell of a packed tile takes so much less.
-const SAVED_BY_PACKING_BYTES: f64 = 15.0;
-/// On a grid, a unit above the blocks takes this part of the memory of as many rows as it has work.
+/// The figures above were fitted to small models, and so cover what a worker takes whatever its load. A model with so many
+/// unknowns spreads that thin (journal/ten-billion-cells.md).
+const LARGE_UNKNOWNS: u64 = 100_000_000;
+/// Its packed confined cells then count for so much less, and each unit above its grid's blocks for this part of its work.
+const SAVED_BY_CONFINED_BYTES: f64 = 17.0;
 const UPPER_PART: f64 = 0.55;
 /// A river, a drain, a general head or evapotranspiration. With no sample, we reckon with one in each nonlinear column.
 const BOUNDARY_BYTES: f64 = 25.0;
@@ -67,13 +69,14 @@ pub(crate) struct Footprint<'a> {
     pub layout: &'a Layout,
     entries_per_row: f64,
     varied_part: f64,
+    is_large: bool,
 }
 
 impl<'a> Footprint<'a> {
     pub fn of(layout: &'a Layout) -> Self {
         // A grid's count is only a bound when it has holes, and its cells have six neighbours at most.
         let entries_per_row = if layout.has_holes() { 7.0 } else { layout.nonzeros as f64 / layout.unknowns as f64 };
-        Self { layout, entries_per_row, varied_part: 0.0 }
+        Self { layout, entries_per_row, varied_part: 0.0, is_large: layout.active() >= LARGE_UNKNOWNS }
     }
 
     /// For a job whose matrix is not the model's in so many blocks.
@@ -86,7 +89,11 @@ impl<'a> Footprint<'a> {
         // Higher tiers weigh more because they cycle more often, but they hold no more points than a parent of blocks.
         let largest_parent =
             roles.iter().filter(|role| role.unit.tier == 1).map(|role| role.weight).fold(0.0, f64::max);
-        let part = if matches!(method, Method::GridTiers | Method::NonlinearTiers) { UPPER_PART } else { 1.0 };
+        let part = if self.is_large && matches!(method, Method::GridTiers | Method::NonlinearTiers) {
+            UPPER_PART
+        } else {
+            1.0
+        };
         roles.iter().map(move |role| match role.unit.block() {
             Some(block) => self.memory(block, method),
             None => self.memory_for_rows(part * role.weight.min(largest_parent), method),
@@ -119,8 +126,10 @@ impl<'a> Footprint<'a> {
                 let of_column = of_column + if tables >= grid.layers { SHEET_COLUMN_BYTES } else { 0.0 };
                 let of_tables = TABLE_CELL_BYTES * f64::from(tables.saturating_sub(1)) / f64::from(grid.layers);
                 let of_bodies = RAGGED_BYTES * f64::from(ragged_part).clamp(0.0, 1.0).powi(3);
-                let of_cell =
-                    NONLINEAR_BYTES - if self.layout.contents.are_packed { SAVED_BY_PACKING_BYTES } else { 0.0 };
+                let confined_part = 1.0 - f64::from(tables.min(grid.layers)) / f64::from(grid.layers);
+                let saved =
+                    if self.is_large && self.layout.contents.are_packed { SAVED_BY_CONFINED_BYTES } else { 0.0 };
+                let of_cell = NONLINEAR_BYTES - saved * confined_part;
                 in_frames(grid) + of_cell + of_column / self.cells_in_a_column(grid) + of_tables + of_bodies
             }
             (Method::GridTiers, Some(grid)) if nonlinear.is_none() => {
