@@ -7,6 +7,8 @@
 //! A block that has done its part, and whose news does not matter, *rests* far longer, and only repeats what it last said. On real
 //! ground most blocks are done in half the time of the hardest. Their sweeps would cost as much again, and keep that one from a thread.
 //! One that is frozen for a snapshot that should end the job rests too, since packing, sending and tallying need the cores.
+//!
+//! A block that is [ahead](Need::Ahead) sweeps once a round, however many threads are free. Beside a slow neighbour it would make the same sweep again and again.
 
 use std::time::Duration;
 
@@ -68,6 +70,8 @@ impl Troupe {
                 worthwhile_at if worthwhile_at <= now => (now, Rank::Fresh),
                 worthwhile_at => (worthwhile_at.min(self.idling.pause_ends()), Rank::Stale),
             };
+            let next_round = resident.stepped_at + round.min(LONGEST_NEGLECT);
+            let next_round = if is_idle { next_round.min(self.idling.pause_ends()) } else { next_round };
             let (at, rank) = match (resident.readiness(), resident.need(work.ample)) {
                 (Readiness::Fresh | Readiness::Stale, _) if last.is_some_and(|it| resident.is_frozen_for(it)) => {
                     at_rest()?
@@ -76,7 +80,8 @@ impl Troupe {
                 // Only a block's steps earn credit, so one that waited for credit could wait for ever.
                 (Readiness::Urgent, _) if self.credit_s >= 0.0 || resident.id.block().is_some() => (now, Rank::Urgent),
                 (Readiness::Urgent, _) => (now, Rank::OutOfCredit),
-                (Readiness::Fresh, Need::Unfinished | Need::Disturbed) => (now, Rank::Fresh),
+                (Readiness::Fresh | Readiness::Stale, Need::Ahead) if now < next_round => (next_round, Rank::Stale),
+                (Readiness::Fresh, Need::Unfinished | Need::Ahead | Need::Disturbed) => (now, Rank::Fresh),
                 (Readiness::Fresh, Need::Unknown) => after(sitting_out),
                 (Readiness::Blocked, _) => return None,
                 _ if resident.is_resting(now, round, work.ample) => at_rest()?,
