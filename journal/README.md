@@ -18,6 +18,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [local-relaxation.md](local-relaxation.md) | Solving round the few columns that hold a block's residual |
 | [resting-blocks.md](resting-blocks.md) | Why finished blocks took half of a real night's compute, and how they keep the rounds going without sweeping |
 | [cheaper-nights.md](cheaper-nights.md) | A night on real ground by phase: fewer builds and strays, local solves in lanes, and an interior that is frozen where it is |
+| [futile-sweeps.md](futile-sweeps.md) | Blocks that are ahead of their neighbours wait, and why the next night had no local solves |
 | [first-snapshots.md](first-snapshots.md) | Why the first snapshot missed in tight ground, and the estimate that sees it |
 | [one-majority.md](one-majority.md) | One majority that both confirms and vouches for the catalog |
 | [ten-seconds.md](ten-seconds.md) | The runs at 2 billion cells since `c3f1440b`, and the bottleneck that each found |
