@@ -267,10 +267,53 @@ The run cost 96 core-hours. About 12 were wasted: NumPy gives the generator othe
 
 **Question:** the forecast gives 216 machines of two cores a warm night of 7 s, with a lead's thread 77% busy. It has no TCP, and its machines never pause. Does the relay drown on real ones, are quick suspicions safe there, and what does a destroyed machine cost? No job has run on over 63.
 
+The build was `e7bd37eb`, and the model the province of run 1. Each site had 3 machines of 8 cores and 69 of 2, so 486 cores for the 54 machines' 432, and every fourth was five times slower. Single runs, in this order.
+
+| | Seconds, for the client | Sweeps | The last call | Snapshots' share |
+| --- | --- | --- | --- | --- |
+| The load | 24.1 | | | |
+| Cold | 16.9 | 30 | 13.9 | 7% |
+| Three nights, each from the last | 13.3, 13.3, 11.6 | 24 to 25 | 8.8 to 10.3 | 8 to 9% |
+| An ordinary machine destroyed at about 6 s | **13.3** | 26 | 9.6 | 8% |
+| A site's lead destroyed at about 5 s | **28.5** | 49 | 23.9 | 4% |
+
+Both nights with a fault were recomputed, as 5.667e-9 and 1.537e-9 for the certified 5.668e-9 and 1.538e-9. Memory peaked at 318 bytes a cell.
+
+- **The relay does not drown**, but four times the machines are a fifth slower than run 6's 54, by the median. Blocks make 24 sweeps for 18. The forecast's 7 s was far too hopeful.
+- An ordinary machine's loss did not show. **A lead's doubled the night.** Its heir led within a second, but no updates then crossed one of its links for 15 s: they queued behind the letters of set-up, which were all sent again.
+- The cold night's tail of run 6 has gone.
+
+The run cost 79 core-hours. We did not borrow 768: this one answered whether more machines help, and they do not.
+
 ## 8. Is real ground certified now?
 
 **Question:** the places of run 6 were cured in windows, and a status snapshot no longer starts a survey. Do the other 3,880 blocks hide more such places? Only a fleet holds them all.
 
+This ran before run 7, on `67a4ab1f` and 54 machines. The load took 48 s. **The cold night was certified in 103.7 s**, and recomputed as 3.3229e-9, which is the certified figure. It peaked at 428 bytes a cell, and snapshots took 2.5%.
+The bulk took 80 s as before, and one pair of blocks the rest.
+
+**The next night, from those heads, was not certified in 110 s.** Its norm leapt to 1e18, and the cold night's had leapt to 4e10. We took that for two pairs of blocks, and suspected the moves that came just before.
+Both guesses were wrong: a third of the middle tier was diverging, on levels that only a model of this size has. [The journal of joint solves](joint-solves.md) has the cure.
+That night was also begun twice, since its rivers differed from the model's ([N1046](bugs/N1046-a-night-with-other-rivers-is-made-twice.md)), and relief's moves took a fifth of all threads in both nights.
+
+The run cost 100 core-hours. A first try of the check, which was given too little time, wasted 13.
+
 ## 9. Do ten billion cells run?
 
 **Question:** by one machine's measurements they need 21 GB on each quick machine of 111. Are they admitted and certified, and how soon?
+
+The build was `e7bd37eb`, and the model the province at side 45,900 with seed 611201: 10,014,394,184 active cells, on 111 machines of 8 cores of which every fourth was five times slower. All settings were the defaults. Single runs.
+
+| | Seconds, for the client | Acknowledged | The last call | Tallied | Sweeps | Snapshots' share |
+| --- | --- | --- | --- | --- | --- | --- |
+| The load | 64.9 | | | | | |
+| Cold | **39.7** | 0.9 | 32.4 | 37.8 | 26 | 10% |
+| Two nights, each from the last | **27.8, 26.6** | 5.9, 6.0 | 20.2, 17.2 | 24.7, 22.5 | 18 | 12 to 13% |
+
+Memory peaked at 171 bytes a cell, and 24 GB on the fullest machine. A cell cost no more than at two billion: 2.4 core-µs of the fleet for each, against 2.2.
+
+**These answers were not recomputed.** The check's reads, eight at once on every machine, gave up after a minute, and we gave the fleet back before we had seen that. The run cost 133 core-hours.
+
+## 10. Are both nights of real ground certified?
+
+**Question:** the upper tiers now step back from a cycle that goes uphill, relief moves less, and blocks with only discord left wait for news. Only this size has those levels. Is the next night certified, and what do both take? And what does the province take beside `3ea999a3` on one fleet?
