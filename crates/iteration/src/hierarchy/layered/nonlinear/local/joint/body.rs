@@ -10,6 +10,7 @@ use super::{
         newton::{Newton, Stall},
     },
     letters::Heads,
+    search::Scope,
     stacks::Stack,
 };
 
@@ -22,7 +23,7 @@ const ROUNDINGS: f64 = 30.0;
 
 pub(super) struct Body {
     pub seed: Place,
-    pub growth: u32,
+    pub scope: Scope,
     /// In the spells of the watch.
     pub age: u32,
     /// For how many sweeps it has been left as it was.
@@ -40,14 +41,14 @@ pub(super) struct Body {
 }
 
 impl Body {
-    pub fn new(seed: Place, growth: u32, [free, rim]: [&[&Stack]; 2], is_core: Vec<bool>, is_upstream: bool) -> Self {
+    pub fn new(seed: Place, scope: Scope, [free, rim]: [&[&Stack]; 2], is_core: Vec<bool>, is_upstream: bool) -> Self {
         let mut excerpt = Excerpt::default();
         excerpt.is_upstream = is_upstream;
         let heads = Stack::join(free, rim, &mut excerpt);
         let places = free.iter().chain(rim).map(|stack| stack.place).collect();
         Self {
             seed,
-            growth,
+            scope,
             age: 0,
             idle: 0,
             patience: Patience::default(),

@@ -19,7 +19,7 @@ use body::Body;
 use bytes::Bytes;
 use freewheel_numerics::grid::{Frame, Place, Shape};
 use letters::{Columns, Heads};
-use search::{Found, Search, places_in};
+use search::{Found, Scope, Search, places_in};
 use stacks::Stack;
 use watch::Watch;
 
@@ -34,6 +34,8 @@ use crate::{
 const LEAST_AGE: u32 = 2;
 /// No other search begins for so many where one has found nothing.
 const PAUSE: u32 = 3;
+/// Two seeds within so many columns are taken for one place.
+const NEAR: u32 = 32;
 /// A body is not solved further than to this part of the block's residual.
 const NEGLIGIBLE: f64 = 0.1;
 /// A spell begins no more searches than this.
@@ -79,6 +81,8 @@ pub(in crate::hierarchy::layered) struct Joints {
     bodies: Vec<Body>,
     /// The columns that the last search to find nothing had reached, in order, and for how many spells more no other begins there.
     too_wide: (Vec<Place>, u32),
+    /// The seeds of all such searches.
+    left_above: Vec<Place>,
     /// The slots of all cores, its own and others', in order.
     held: Vec<usize>,
     held_points: Vec<usize>,
@@ -223,7 +227,10 @@ impl Joints {
             let former = self.bodies.iter().find(|body| body.has_in_core(seed));
             let is_new = former.is_some_and(|body| body.age < LEAST_AGE);
             if begun < MOST_SEARCHES && !is_sought && !is_new && !self.is_a_seniors(system, seed) {
-                self.advance(Search::new(seed, former.map_or(0, |body| body.growth + 1)), system, x);
+                let is_near = |other: &Place| (0..2).all(|axis| other[axis].abs_diff(seed[axis]) <= NEAR);
+                let is_cut = self.left_above.iter().any(is_near) || former.is_some_and(|body| body.scope.is_cut);
+                let growth = former.map_or(0, |body| body.scope.growth + 1);
+                self.advance(Search::new(seed, Scope { growth, is_cut }), system, x);
                 begun += 1;
             }
         }
@@ -238,7 +245,10 @@ impl Joints {
     fn advance(&mut self, mut search: Search, system: &System, x: &[f64]) {
         match in_room(|room| search.advance(system, x, &self.neighbours, &mut room.flows)) {
             Found::Waiting => self.searches.push(search),
-            Found::Nothing => self.too_wide = (search.reached, PAUSE),
+            Found::Nothing => {
+                self.left_above.extend((!self.left_above.contains(&search.seed)).then_some(search.seed));
+                self.too_wide = (search.reached, PAUSE);
+            }
             Found::Body(_) if self.is_a_seniors(system, search.seed) => {}
             Found::Body(mut body) => {
                 body.find_slots(system);

@@ -30,7 +30,9 @@ const REACH: f64 = 2.0;
 const FURTHER: f64 = 1.5;
 /// After the first growth no step to the next column is longer than this, and each later one halves that.
 const LONGEST_STEP: f64 = 0.25;
-/// It must end by itself within this distance, and its core reaches this part of the way.
+/// A body that is cut out of wider water reaches no more than so many columns from its seed.
+const RADIUS: f64 = 96.0;
+/// Any other must end by itself within this distance, and a core reaches this part of the way.
 const LEAST_REACH: f64 = 1.0;
 const CORE: f64 = 0.6;
 /// So many columns round it are solved with it. They hold the films through which it spills.
@@ -39,10 +41,18 @@ const MARGIN: usize = 2;
 /// The neighbour that has some columns, unless the frame has them itself, and their square.
 pub(super) type Square = (Option<usize>, Place);
 
+/// What has been tried at a seed already, and has not cured its stall.
+#[derive(Clone, Copy)]
+pub(super) struct Scope {
+    /// So many bodies.
+    pub growth: u32,
+    /// Leaving water that is too wide to the tier above. A part of it is then cut out.
+    pub is_cut: bool,
+}
+
 pub(super) struct Search {
     pub seed: Place,
-    /// How many bodies there have failed to cure the stall.
-    growth: u32,
+    scope: Scope,
     /// In order.
     stacks: Vec<Stack>,
     asked: BTreeSet<Square>,
@@ -72,9 +82,9 @@ pub(super) fn places_in(squares: impl Iterator<Item = Place>) -> Vec<Place> {
 }
 
 impl Search {
-    pub fn new(seed: Place, growth: u32) -> Self {
+    pub fn new(seed: Place, scope: Scope) -> Self {
         let (stacks, asked, awaited, reached) = Default::default();
-        Self { seed, growth, stacks, asked, awaited, ahead: [1; 2], reached }
+        Self { seed, scope, stacks, asked, awaited, ahead: [1; 2], reached }
     }
 
     /// Takes what a neighbour has sent for some squares.
@@ -108,7 +118,7 @@ impl Search {
             let heads = Stack::join(&free, &rim, &mut flows.excerpt);
             flows.read(&heads);
             flows.evaluate();
-            let (distances, mut reach) = distances(flows, seed + 1, self.growth);
+            let (distances, mut reach) = distances(flows, seed + 1, self.scope);
             missed.clear();
             let lacking = lacking.into_iter().map(|(k, place)| (distances[1 + free.len() + k], place));
             for (distance, place) in lacking.filter(|it| it.0.is_finite()) {
@@ -160,7 +170,7 @@ impl Search {
         rim.sort_unstable_by_key(|it| it.place);
         let core = within(CORE * reach);
         let (free, is_core): (Vec<_>, _) = numbers().filter(|&k| solved[k]).map(|k| (stacks[k - 1], core[k])).unzip();
-        Body::new(self.seed, self.growth, [&free, &rim], is_core, flows.excerpt.is_upstream)
+        Body::new(self.seed, self.scope, [&free, &rim], is_core, flows.excerpt.is_upstream)
     }
 }
 
@@ -190,9 +200,10 @@ fn corner(place: Place) -> Place {
 }
 
 /// From the `seed` to each column that is within reach, by Dijkstra's method. Also returns how far the most rows allow.
-fn distances(flows: &Flows, seed: usize, growth: u32) -> (Vec<f64>, f64) {
+fn distances(flows: &Flows, seed: usize, Scope { growth, is_cut }: Scope) -> (Vec<f64>, f64) {
     let reach = REACH + FURTHER * f64::from(growth);
     let longest = growth.checked_sub(1).map_or(f64::INFINITY, |more| LONGEST_STEP * 0.5_f64.powf(more.into()));
+    let shortest = if is_cut { reach / RADIUS } else { 0.0 };
     let (columns, mut rows) = (&flows.excerpt.columns, 0);
     let (mut distances, mut queue) = (vec![f64::INFINITY; columns.len()], BinaryHeap::from([(!0_u64, seed)]));
     while let Some((key, column)) = queue.pop() {
@@ -210,7 +221,7 @@ fn distances(flows: &Flows, seed: usize, growth: u32) -> (Vec<f64>, f64) {
         for (side, other) in columns[column].beside.into_iter().enumerate().filter(|it| it.1 != NOBODY) {
             let of_layers = columns[column].rows().map(|i| pulls(flows, i, side));
             let [one, another] = of_layers.fold([0.0; 2], |sums, it| [sums[0] + it[0], sums[1] + it[1]]);
-            let further = distance + (decay + (one / another).ln().abs()).min(longest);
+            let further = distance + (decay + (one / another).ln().abs()).min(longest).max(shortest);
             if further <= reach && distances[other as usize].is_infinite() {
                 queue.push((!further.to_bits(), other as usize));
             }
