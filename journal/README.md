@@ -66,6 +66,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [real-ground-solves.md](real-ground-solves.md) | Overdrawn hollows and basins on real ground: the focus, the leap, and bodies of water on borders |
 | [water-on-borders.md](water-on-borders.md) | The slowest places of real ground: what mended the leap, why ties and alerts went, and what did not cure borders |
 | [joint-solves.md](joint-solves.md) | Why a few places on borders never converged: rings that followed other water, and one owner for a pond |
+| [slow-places-at-full-size.md](slow-places-at-full-size.md) | What stalled two billion real cells: a leap that swung, bodies that did not grow, inertia, and upper levels that diverged |
 | [dry-ground.md](dry-ground.md) | Why the tiers swung and flung heads where cells dry, and the floors, holds and ties that end it |
 | [cheaper-local-solves.md](cheaper-local-solves.md) | What hard aquifers cost beyond the province, and what took that down |
 | [opening-drains.md](opening-drains.md) | Soft drains in a cold start, and how soft they may be |

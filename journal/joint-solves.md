@@ -56,7 +56,7 @@ In simulated time the 16 take a mean of 50 ticks, and one has not ended at 90. W
 ## What it replaces, and what it costs
 
 The softening of points that creep is gone: the held-back cuts take 31.6 rounds with it, momentum and inertia, and 31.2 without all three. Momentum stays, since where no body is joined N126 takes 71 rounds without it, for 50.
-Inertia did nothing for any window either. It stays until a night at full size has shown that no block's interior needs it.
+Inertia did nothing for any window either, and [has since gone too](slow-places-at-full-size.md).
 
 On 16 ordinary windows in blocks of 128 by 128 columns, joint solves gain 3% of the rounds for a quarter more processor time. In blocks of 170,000 cells they took a drought of 2 million from 35 rounds to 25, and from 16 µs a cell to 14. On its widest plain, at finer cells, 36 became 32, but 16 µs became 19.
 **A whole night of 9 million cells gained nothing**, and peaked at 780 to 800 bytes a cell on 24 threads, for 590. Blocks of the usual 800 by 800 were not measured.
@@ -67,7 +67,7 @@ A column is about 150 bytes once, and a core's heads are 8 bytes a cell at each 
 
 ## Left undone
 
-- Water of over 65,536 rows, or that reaches beyond a block's neighbours, is still left to the top. The slowest windows are such plains.
+- Water of over 65,536 rows, or that reaches beyond a block's neighbours, was left to the top, until [a part of it was cut out](slow-places-at-full-size.md). The slowest windows are such plains.
 - The flow through a border is still restricted by the weights of set-up. Both tiles would have to agree on others.
 - A body is kept until it is at the floor. At first it was kept for good, and then froze the faint rows of a tiny model with very stiff boundaries: 2 jobs of 13 ran out of time.
 - [N708](bugs/N708-an-overdrawn-delta-is-not-certified.md) is not on a border. In one block its confined layer was still sinking by some 25 m a round after 30.

@@ -16,4 +16,4 @@ Tests: none.
 
 The norm of all also leapt to 2e13 for a moment, at about 48 s, as blocks were moved.
 
-**Cause.** Not traced. [The places of run 4](../joint-solves.md) were, from windows that `RealGround.variables` cuts round them.
+**Cause.** There were several. [Each that was traced](../slow-places-at-full-size.md) has been mended, with [N1010](N1010-a-leap-swings-a-pond-for-ever.md) and [N1012](N1012-a-middle-blocks-cycles-diverge.md) among them.

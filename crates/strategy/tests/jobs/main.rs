@@ -5,5 +5,6 @@ mod faults;
 mod guess;
 mod job;
 mod ladder;
+mod levels;
 mod newton;
 mod pace;
