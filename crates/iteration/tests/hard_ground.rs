@@ -88,6 +88,15 @@ fn a_water_table_that_cuts_across_many_layers_is_not_held_back_by_the_films_wher
 }
 
 #[test]
+fn films_on_a_clay_are_solved_while_the_aquifer_under_it_is_held() {
+    let store = drained(80, &[5.0, 15.0, 75.0], 1e3, |y, x| 300.0 - 2.0 * x + 6.0 * waves(y, x, 9.0))
+        .with("k", CELLS, |[y, x, layer]| [30.0, 2e-5, 15.0][layer as usize] * waves(x + 9.0 * layer, y, 3.0).exp())
+        .with("convertible", &["layer"], |[layer, ..]| (layer == 0.0).into())
+        .with("recharge", &[], |_| 3e-4);
+    assert_solved_within(45.0, &store, &[1, 4]);
+}
+
+#[test]
 fn hundreds_of_islets_are_each_held_by_the_sea() {
     let store = Store::new(120, 1)
         .with("active", PLAN, |[y, x, _]| (x < 20.0 || waves(y * y, x * x, 1.7) > 0.5).into())

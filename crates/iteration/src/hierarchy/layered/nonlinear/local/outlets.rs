@@ -29,6 +29,8 @@ pub(super) struct Outlets {
     fixed_faces: Records<7>,
     wells: Records<1>,
     stores: Records<3>,
+    /// Links to cells beneath that are held, with the heads of those.
+    beneath: Records<2>,
     is_upstream: bool,
     /// Each run of the tile's columns that are solved, with the excerpt's number for its first.
     runs: Vec<(Range<usize>, usize)>,
@@ -112,8 +114,7 @@ impl<const N: usize> Records<N> {
     }
 
     fn clear(&mut self) {
-        self.rows.clear();
-        self.places.clear();
+        [&mut self.rows, &mut self.places, &mut self.ends].into_iter().for_each(Vec::clear);
         self.fields.iter_mut().for_each(Vec::clear);
     }
 }
@@ -135,7 +136,7 @@ impl Outlets {
         refill(&mut self.b, std::iter::repeat_n(0.0, rows));
         [&mut self.leaks, &mut self.wells].into_iter().for_each(Records::clear);
         [&mut self.boundaries, &mut self.ramps, &mut self.stores].into_iter().for_each(Records::clear);
-        self.supports.clear();
+        [&mut self.supports, &mut self.beneath].into_iter().for_each(Records::clear);
         self.fixed_faces.clear();
         self.is_upstream = is_upstream;
     }
@@ -181,6 +182,11 @@ impl Outlets {
         self.stores.set_ends(rows);
     }
 
+    /// Links a row to a cell beneath it that is held at a head. Such links are not among its [terms](Self::terms).
+    pub fn hold_beneath(&mut self, row: u32, conductance: f64, head: f64) {
+        self.beneath.push(row, self.b.len(), [conductance, head]);
+    }
+
     /// A row's `b` and its records.
     pub fn terms(&self, row: usize) -> (f64, Box<[Term]>) {
         let terms = (self.leaks.of(row).map(Term::Leak))
@@ -221,6 +227,7 @@ impl Outlets {
     #[inline(always)]
     fn show_to(&self, sum: &mut impl Sum) {
         sum.add(&self.leaks, |head, _, [conductance]| laws::linear(conductance, [head, 0.0]).into());
+        sum.add(&self.beneath, |head, _, [conductance, held]| laws::linear(conductance, [head, held]).into());
         sum.add(&self.boundaries, |head, _, [conductance, stage, floor]| {
             Boundary { conductance, stage, floor }.loss(head, 0.0)
         });
