@@ -62,6 +62,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [adjoints.md](adjoints.md) | Gradients by one ordinary job: conductivities that a tile has forgotten, still water, and frames on a skewed matrix |
 | [nonlinear-tiers.md](nonlinear-tiers.md) | Drains and water tables in one run: leeways, carrying the ground down, and shares that travel with their matrix |
 | [local-solves.md](local-solves.md) | Why that run failed on ordinary ground, and the safeguards that make it find the answer |
+| [other-ground.md](other-ground.md) | Other recipes and landscapes: false ground under many layers, local solves that stop at an aquitard, and MODFLOW on real ground |
 | [real-ground-models.md](real-ground-models.md) | Europe and India at any size: mirrored sheets, rivers by tiles, and a store of hard links |
 | [real-ground-solves.md](real-ground-solves.md) | Overdrawn hollows and basins on real ground: the focus, the leap, and bodies of water on borders |
 | [water-on-borders.md](water-on-borders.md) | The slowest places of real ground: what mended the leap, why ties and alerts went, and what did not cure borders |

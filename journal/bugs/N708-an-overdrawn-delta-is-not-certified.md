@@ -13,3 +13,6 @@ Tests: `tests/test_regional_models.py::test_a_delta_that_is_overdrawn_through_ti
 **Tried.** It stalls too with no guess, in one block or two. With 1.5, 2 or 3 times its rain it was certified from the first night's heads within 9 s, but not with 1.2 times. No fix was built.
 
 At `6593cca4`, in one block on a loaded machine, it had stood still once within 95 sweeps, and its best was 0.032.
+
+**In one block the cause is known.** The confined layers must sink by kilometres. The local solves' radius falls under a metre where thin cells dry, and the whole cycle is held to three times that.
+[Without that link](../other-ground.md#what-failed-and-our-wrong-guesses) one block ends in 70 rounds. Two still do not.
