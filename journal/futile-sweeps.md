@@ -3,7 +3,7 @@
 **The problem.** `freewheel solve` took 20 to 24 processor µs a cell and 42 to 47 sweeps on nine million cells of Europe. The same units in lockstep took 13.5 µs and 31, before any block rested. And the next night took nearly as many sweeps as a cold one.
 
 **How it was measured.** The whole command ran on seed 7209 in its default 48 blocks, on 24 threads that shared 8 crowded cores, and logged every sweep. A driver ran the real units in lockstep on 2 million cells in 12 blocks, which are of that size.
-All are single runs. Processor time scatters by a fifth with the machine's load, and a count of sweeps by one or two with any change. No answer was recomputed.
+Figures are of single runs. Processor time scatters by a quarter with the machine's load, and a count of sweeps by one or two with any change.
 
 ## Where the time went
 
@@ -27,11 +27,12 @@ The command adds about 1,200 for loading. No function has over 4.3%.
 
 | Change | By itself |
 | --- | --- |
-| **A block is *ahead*** while its residual and its news are each under a sixth of its discord. It then sweeps once a round, or once a second | On one build, 43 sweeps and 18.7 µs became **33 and 14.0**. In 12 blocks on 8 threads, India took 17.5 for 18.9, and a drought 31.5 for 32. The province takes 17.5 either way |
+| **A block is *ahead*** while its residual and its news are each under a sixth of its discord. It then sweeps once a round, or once a second | On one build, 43 sweeps became **33 and 35.5**, and 18.7 µs became 14.0 and 17.6. In 12 blocks on 8 threads, India took 17.5 for 18.9, and a drought 31.5 for 32. The province takes 17.5 either way |
 | **A steady aquifer always makes cycles** | The next night takes **15.5 sweeps for 20.2**, and 0.59 of a cold one's time for 0.67. A cold night saves about 200 ns |
 | A search finds its columns' neighbours in one pass, and not in a map | About 1,200 ns became 600, with the same bodies |
 
-With all three that night takes 14.0 µs for 22.5, and peaks at 560 bytes a cell for 585.
+With all three that night took **33 to 35.5 sweeps and 14 to 18 µs** in four runs of incremental builds, where the release before took 43 to 46 and 20 to 22.5. It peaks at 565 bytes a cell, for 595. **The marks of 10 µs and 400 bytes are missed.**
+By the command, seed 7201's next night took 16 sweeps for 22, at an eighth less processor time. Its cold heads passed `bench/real-ground check`.
 
 **The steady aquifer** was a meeting of two rules. In mountains the drains hold a frame so well that it tried [sweeps without a cycle](unfinished-squares.md), which failed at five times a cycle's cost.
 It tried again at its third and sixth sweep. Those are just the sweeps at which a block is judged, and such a sweep is excused. So local solves began at the ninth.
