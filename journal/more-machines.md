@@ -24,6 +24,31 @@ Two billion cells in 4,320 blocks, on machines of two cores, before most of thos
 
 At 768 the time goes to crossings and to the upper tiers, and rings arrive 76 ms old for 45. A second relay was not built.
 
+## 216 real machines
+
+The province by `bench/fleet`, on `e7bd37eb`, which had the first and third of those changes. Each site had three machines of 8 cores and 69 of 2. Single runs.
+
+| Seconds | Cold | Nights from the last | An ordinary machine is destroyed | A lead is |
+| --- | --- | --- | --- | --- |
+| 216 machines | 16.9 | 13.3, 13.3, 11.6 | 13.3 | **28.5** |
+
+The forecast had foretold about 1.1 times a calm night for the lead. It has no TCP, and so no cold link on which [repeated letters could starve the rings](bugs/N1036-a-new-leads-link-carries-no-rings.md).
+
+## Faults, simulated
+
+On 27 machines of 4 cores, from zero with the set-up kept, and before the changes below. The calm night takes 6.4 s.
+
+| Times the calm night | | Mark |
+| --- | --- | --- |
+| A lead falls silent | 1.29, 1.25 | 1.3 |
+| It gets a fifth of its processor | 1.31 | 1.3 |
+| It is five times slower, and its vitals do not show it | 1.14 | 1.3 |
+| The coordinator falls silent; with etcd's leader | 1.27; 1.40 | 1.3 |
+| A worker does, during the last snapshot | 1.32 | 1.3 |
+| The worst of 30 nights of weather | 1.62 | 1.5 |
+
+No change was aimed at the first five rows. Earlier pages have higher figures for warm nights, which are shorter.
+
 ## Relief on real ground
 
 On 54 real machines, relief began some 550 of 3,888 blocks on a second host in each of two nights. Their set-up and settling took 2,000 to 2,700 thread-seconds, a tenth of the job, and the givers then finished long before the takers.

@@ -141,6 +141,7 @@ impl Mailbox {
             }
             if let Some((former, _)) = std::mem::replace(&mut kept.sent_to, hop) {
                 post.withdraw(former, kept.letter.slot());
+                kept.letter.is_repeat = true;
             }
             if let Some((hop, _)) = hop {
                 kept.sent_at = now;

@@ -55,12 +55,13 @@ pub enum Class {
     Setup,
     UpperTiers,
     Rings,
+    Repeats,
     Interim,
 }
 
 impl Class {
-    pub const ALL: [Class; 6] =
-        [Self::Control, Self::Snapshot, Self::Setup, Self::UpperTiers, Self::Rings, Self::Interim];
+    pub const ALL: [Class; 7] =
+        [Self::Control, Self::Snapshot, Self::Setup, Self::UpperTiers, Self::Rings, Self::Repeats, Self::Interim];
     pub(super) const IRREPLACEABLE: [Class; 3] = [Self::Control, Self::Snapshot, Self::Setup];
 
     pub fn weight(self) -> u64 {
@@ -70,12 +71,22 @@ impl Class {
             // Every block of the other site waits for a top's share, and only a few for any one ring.
             Self::UpperTiers => 24,
             Self::Rings => 8,
+            Self::Repeats => 4,
             Self::Interim => 1,
         }
     }
 }
 
 impl Message {
+    /// A new lead is sent every set-up letter again, for the sake of later successors. Between sites those are tens of
+    /// megabytes on a cold link, which must not keep the updates off it.
+    pub fn class(&self, far: bool) -> Class {
+        match (self, self.slot().class()) {
+            (Self::Letter(letter), Class::Setup) if far && letter.is_repeat => Class::Repeats,
+            (_, class) => class,
+        }
+    }
+
     pub fn slot(&self) -> Slot {
         match self {
             Self::Notice(notice) => Slot::Notice(notice.topic()),
@@ -87,7 +98,7 @@ impl Message {
 }
 
 impl Slot {
-    pub fn class(self) -> Class {
+    fn class(self) -> Class {
         match self {
             Self::Notice(
                 Topic::Layout(..)

@@ -126,7 +126,8 @@ impl Link {
     }
 
     pub fn put(&mut self, message: Message) {
-        self.outbox.put(message, None);
+        let class = message.class(self.far);
+        self.outbox.put(message, class, None);
     }
 
     pub fn put_letter(&mut self, now: Time, letter: Letter) {
@@ -135,7 +136,9 @@ impl Link {
         }
         let is_update = self.far && matches!(letter.lane, Lane::Update(channel) if channel.is_live());
         let is_timed = is_update || (self.far && letter.lane == Lane::Border);
-        let replaces = self.outbox.put(Message::Letter(letter), is_timed.then_some(now));
+        let message = Message::Letter(letter);
+        let class = message.class(self.far);
+        let replaces = self.outbox.put(message, class, is_timed.then_some(now));
         self.freshness.replaced += u64::from(is_update && replaces);
     }
 
@@ -167,7 +170,7 @@ impl Link {
             flight.stubs.push(stub);
             pieces.push(piece);
         }
-        let has_updates = flight.stubs.iter().any(|stub| !Class::IRREPLACEABLE.contains(&stub.slot.class()));
+        let has_updates = flight.stubs.iter().any(|stub| !Class::IRREPLACEABLE.contains(&stub.class));
         if self.far && self.route.via.is_some() && has_updates && self.outbox.is_empty() {
             let rest = self.window.least_round_trip.map_or(LONGEST_DETOUR_REST, |it| it.mul_f64(DETOUR_REST));
             self.updates_rest_until = now + rest.min(LONGEST_DETOUR_REST);
@@ -212,7 +215,7 @@ impl Link {
             self.in_flight.values().take_while(|flight| self.far && now > flight.sent_at + allowed).peekable();
         self.overdue_since = overdue.peek().map(|_| self.overdue_since.unwrap_or(now));
         self.overdue_since.is_some_and(|since| now < since + SLOW_FOR_GOOD)
-            || overdue.any(|flight| flight.stubs.iter().any(|stub| stub.slot.class() != Class::Control))
+            || overdue.any(|flight| flight.stubs.iter().any(|stub| stub.class != Class::Control))
     }
 
     /// When the next frame may go, if there is one that only its pace holds back.
@@ -257,7 +260,7 @@ impl Link {
         for stub in flight.filter(|_| ack.accepted).into_iter().flat_map(|flight| &flight.stubs) {
             let Some(since) = stub.since else { continue };
             let age = ack.sent_at.saturating_sub(since) + on_its_way;
-            if stub.slot.class() == Class::Snapshot {
+            if stub.class == Class::Snapshot {
                 self.borders.bytes += stub.bytes;
                 self.borders.longest_wait =
                     self.borders.longest_wait.max(age.saturating_sub(self.least_round_trip() / 2));

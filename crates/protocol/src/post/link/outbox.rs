@@ -24,6 +24,7 @@ pub(super) struct Outbox {
 
 struct Waiting {
     message: Message,
+    class: Class,
     /// When it came, if its age is to be measured.
     since: Option<Time>,
 }
@@ -54,6 +55,7 @@ struct Unconfirmed {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Stub {
     pub slot: Slot,
+    pub class: Class,
     transfer: u64,
     pub bytes: usize,
     pub last: bool,
@@ -68,12 +70,15 @@ impl Queue {
 
 impl Outbox {
     /// Returns whether it has replaced another.
-    pub fn put(&mut self, message: Message, since: Option<Time>) -> bool {
+    pub fn put(&mut self, message: Message, class: Class, since: Option<Time>) -> bool {
         let slot = message.slot();
+        if self.waiting.get(&slot).is_some_and(|waiting| waiting.class != class) {
+            self.withdraw(slot);
+        }
         // A replacement inherits the old turn; sent to the back, a busy slot would starve.
-        let replaces = self.waiting.insert(slot, Waiting { message, since }).is_some();
+        let replaces = self.waiting.insert(slot, Waiting { message, class, since }).is_some();
         if !replaces {
-            let queue = &mut self.queues[slot.class() as usize];
+            let queue = &mut self.queues[class as usize];
             queue.service = queue.service.max(self.level); // an idle class saves up no credit
             queue.turns.push_back(slot);
         }
@@ -82,8 +87,8 @@ impl Outbox {
 
     pub fn withdraw(&mut self, slot: Slot) {
         self.unconfirmed.remove(&slot);
-        if self.waiting.remove(&slot).is_some() {
-            self.queues[slot.class() as usize].turns.retain(|&turn| turn != slot);
+        if let Some(waiting) = self.waiting.remove(&slot) {
+            self.queues[waiting.class as usize].turns.retain(|&turn| turn != slot);
         }
     }
 
@@ -108,7 +113,7 @@ impl Outbox {
         queue.leaving = (!last).then_some(leaving);
         self.level = self.level.max(queue.service);
         queue.service += bytes.len() as u64 * Class::Control.weight() / class.weight();
-        let stub = Stub { slot, transfer, bytes: bytes.len(), last, since };
+        let stub = Stub { slot, class, transfer, bytes: bytes.len(), last, since };
         Some((Piece { class, transfer, offset, last, bytes }, stub))
     }
 
@@ -133,11 +138,11 @@ impl Outbox {
     /// The message takes a new turn, unless a newer one has made that needless.
     pub fn handle_loss(&mut self, stub: Stub) {
         self.bases.forget(stub.slot, stub.transfer);
-        self.queues[stub.slot.class() as usize].leaving.take_if(|leaving| leaving.transfer == stub.transfer);
+        self.queues[stub.class as usize].leaving.take_if(|leaving| leaving.transfer == stub.transfer);
         if self.unconfirmed.get(&stub.slot).is_some_and(|unconfirmed| unconfirmed.transfer == stub.transfer) {
             let lost = self.unconfirmed.remove(&stub.slot).expect("it was just there");
             if !self.waiting.contains_key(&stub.slot) {
-                self.put(lost.waiting.message, lost.waiting.since);
+                self.put(lost.waiting.message, lost.waiting.class, lost.waiting.since);
             }
         }
     }

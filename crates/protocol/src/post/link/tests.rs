@@ -29,6 +29,8 @@ struct Wire {
     lose_every: usize,
     /// Each end looks at its socket only this often, and then finds only what came this long ago.
     sluggishness: Duration,
+    /// What is written now has been sent before.
+    repeats: bool,
     frames: usize,
     frames_lost: usize,
     /// The latest letter from each sender, and how many came.
@@ -49,6 +51,7 @@ impl Wire {
             bytes_sent,
             lose_every: usize::MAX,
             sluggishness: Duration::ZERO,
+            repeats: false,
             frames,
             frames_lost,
             received,
@@ -79,7 +82,15 @@ impl Wire {
         };
         self.ends[end].put_letter(
             self.now,
-            Letter { track: Default::default(), to, from, lane, stamp, payload: Payload::Values(values) },
+            Letter {
+                track: Default::default(),
+                to,
+                from,
+                lane,
+                stamp,
+                is_repeat: self.repeats,
+                payload: Payload::Values(values),
+            },
         );
     }
 
@@ -138,6 +149,21 @@ fn a_long_border_arrives_exactly_although_frames_are_lost() {
     wire.run(5000);
     (1..=20).for_each(|from| assert_eq!(wire.values_from(from), &*wavy(5000, from.into())));
     assert!(wire.ends[0].outbox.is_empty() && wire.ends[0].bytes_in_flight == 0);
+}
+
+#[test] // N1036
+fn set_up_letters_that_are_sent_again_let_the_rings_go_first_and_still_arrive() {
+    let rings_by_then = |repeats| {
+        let mut wire = Wire { repeats, ..Wire::once_idle(1.5e6, Duration::ZERO) };
+        (100..200).for_each(|from| wire.write(from, Lane::Update(Channel::Setup(0)), wavy(10_000, 1.0)));
+        (0..100).for_each(|from| wire.write(from, Lane::Update(Channel::Ring), wavy(1500, 1.0)));
+        wire.run(2500);
+        let rings = wire.received.range(..100).count();
+        wire.run(10_000);
+        assert_eq!(wire.received.len(), 200);
+        rings
+    };
+    assert!(rings_by_then(true) == 100 && rings_by_then(false) < 50);
 }
 
 #[test]
