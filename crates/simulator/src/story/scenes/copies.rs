@@ -493,6 +493,8 @@ fn spares_that_have_crossed_still_count_once_no_more_may() {
         simulation.sleep(A_WHILE).await;
         let (_, keeper) = a_spare_at(simulation, &job, 0);
         simulation.world().crash(keeper, Death::Killed);
+        // It may be a voter, as the next two are, and nothing is known without most of those.
+        simulation.sleep(A_WHILE).await;
         [5, 6].into_iter().for_each(|node| drop(start_on_another_disk(simulation, Node(node))));
         simulation.sleep(A_WHILE).await;
         assert_eq!(verdict(client, job.id).await?, Some(false));
