@@ -1,7 +1,7 @@
 //! Asking whichever worker holds a block of a dataset.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     convert::Infallible,
     ops::Range,
     sync::{Arc, Mutex},
@@ -19,12 +19,18 @@ use crate::{
     json::{Extent, GetBlock, GetIds, GetPlaces, GetPositions, Hashed, Pinned, Place, Runs},
 };
 
+/// The places of a model with more blocks than the first are asked for by pages of the second, since most readers need few.
+const MOST_UNPAGED: usize = 1024;
+const PAGE: u32 = 256;
+
+type Places = tokio::sync::Mutex<Option<Arc<Vec<Place>>>>;
+
 pub(super) struct Holders {
     pub(super) client: Client,
     layout: Arc<Layout>,
     pinned: Pinned,
-    /// Where each site's blocks lie. A site is asked only when one of them is wanted, so one that is cut off spoils no other's.
-    places: Vec<tokio::sync::Mutex<Option<Arc<Vec<Place>>>>>,
+    /// Where the blocks lie, by site and page. A site is asked only when one of them is wanted, so one that is cut off spoils no other's.
+    places: BTreeMap<(u16, Option<u32>), Places>,
     /// Workers that have let us down are asked last.
     suspects: Mutex<BTreeSet<String>>,
 }
@@ -40,6 +46,10 @@ enum Whom {
 
 pub(super) fn places_call(dataset: u64, site: &str) -> Call {
     Call::get(format!("/v1/datasets/{dataset}/sites/{}", escaped(site)))
+}
+
+fn page_of(layout: &Layout, block: BlockId) -> (u16, Option<u32>) {
+    (layout.block(block).site, (layout.blocks.len() > MOST_UNPAGED).then_some(block.0 / PAGE))
 }
 
 impl Client {
@@ -65,7 +75,8 @@ impl Holders {
         if pinned.blocks.len() != layout.blocks.len() {
             return Err(Error::conflict(format!("dataset {} is not of this model", pinned.dataset)));
         }
-        let places = layout.sites.iter().map(|_| Default::default()).collect();
+        let pages = BTreeSet::from_iter(layout.block_ids().map(|block| page_of(layout, block)));
+        let places = pages.into_iter().map(|page| (page, Places::default())).collect();
         Ok(Self { client: client.clone(), layout: layout.clone(), pinned, places, suspects: Mutex::default() })
     }
 
@@ -196,8 +207,8 @@ impl Holders {
 
     /// The site that answers for each block: its own, unless another stands in for that.
     pub async fn serving_sites(&self) -> Result<Vec<String>> {
-        let firsts = self.layout.distinct_sites().into_iter().filter_map(|site| self.layout.blocks_at(site).next());
-        try_join_all(Vec::from_iter(firsts.map(|block| self.places_near(block, None)))).await?;
+        let ones = BTreeMap::from_iter(self.layout.block_ids().map(|block| (page_of(&self.layout, block), block)));
+        try_join_all(Vec::from_iter(ones.into_values().map(|block| self.places_near(block, None)))).await?;
         let (mut sites, mut workers) = (Vec::new(), Vec::new());
         for block in self.layout.block_ids() {
             let places = self.places_near(block, None).await?;
@@ -284,12 +295,14 @@ impl Holders {
 
     /// The places at the block's site: any but those known to be stale.
     async fn places_near(&self, block: BlockId, stale: Option<Arc<Vec<Place>>>) -> Result<Arc<Vec<Place>>> {
-        let mut known = self.places[usize::from(self.layout.block(block).site)].lock().await;
+        let key @ (_, page) = page_of(&self.layout, block);
+        let mut known = self.places[&key].lock().await;
         if let Some(places) = known.as_ref().filter(|known| !stale.is_some_and(|stale| Arc::ptr_eq(known, &stale))) {
             return Ok(places.clone());
         }
         let call = places_call(self.pinned.dataset, self.layout.site_of(block));
-        let places = self.client.ask(call.query(GetPlaces { anywhere: Some(true) })).await?;
+        let (start, end) = page.map(|page| (page * PAGE, (page + 1) * PAGE)).unzip();
+        let places = self.client.ask(call.query(GetPlaces { anywhere: Some(true), start, end })).await?;
         Ok(known.insert(Arc::new(places)).clone())
     }
 

@@ -199,8 +199,9 @@ impl Client {
         let mut all = Vec::new();
         for site in layout.distinct_sites() {
             let own = BTreeSet::from_iter(layout.blocks_at(site).map(|block| block.0));
-            let places: Vec<Place> =
-                self.ask(places_call(dataset, site).query(GetPlaces { anywhere: Some(true) })).await?;
+            let places: Vec<Place> = self
+                .ask(places_call(dataset, site).query(GetPlaces { anywhere: Some(true), start: None, end: None }))
+                .await?;
             all.extend(places.into_iter().filter(|place| own.contains(&place.block)));
         }
         Ok(all)

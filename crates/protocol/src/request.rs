@@ -2,7 +2,7 @@
 //!
 //! Plain reads are not among them: they are linearizable reads of the store, decoded by [`Catalog`](crate::Catalog).
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use freewheel_certificate::Tolerance;
 use freewheel_iteration::{Method, UnitId};
@@ -147,11 +147,14 @@ pub enum Request {
     Locate {
         site: String,
         dataset: DatasetId,
+        /// With none, all of them. The answer for thousands of blocks takes a megabyte, and one lead gives it to every reader.
+        blocks: Option<Range<u32>>,
     },
     /// The same for all of the dataset's blocks, with the copies that this site has, as of other sites' results.
     Copies {
         site: String,
         dataset: DatasetId,
+        blocks: Option<Range<u32>>,
     },
     /// What this job's result would survive now, or every job's: [`Reply::Safety`].
     Safety(Option<JobId>),

@@ -71,9 +71,10 @@ async fn places(
     Path((dataset, site)): Path<(u64, String)>,
     Query(get): Query<GetPlaces>,
 ) -> Result<Json<Vec<Place>>> {
+    let blocks = get.start.or(get.end).map(|_| get.start.unwrap_or(0)..get.end.unwrap_or(u32::MAX));
     let locations = match get.anywhere {
-        Some(true) => gateway.readable_locations(&site, DatasetId(dataset)).await?,
-        _ => gateway.locations(&site, DatasetId(dataset)).await?,
+        Some(true) => gateway.readable_locations(&site, DatasetId(dataset), blocks).await?,
+        _ => gateway.locations(&site, DatasetId(dataset), blocks).await?,
     };
     let may_be_unmounted =
         locations.iter().any(|it| it.is_lost) && gateway.may_be_unmounted(DatasetId(dataset)).await?;

@@ -320,7 +320,7 @@ impl Gateway {
     }
 
     pub(super) async fn blob_at(&self, site: &str, name: BlobName) -> Result<Bytes> {
-        let locations = self.locations(site, name.dataset).await?;
+        let locations = self.locations(site, name.dataset, None).await?;
         let location = locations.into_iter().find(|location| location.block == name.block);
         self.blob_from(location.ok_or(Error::unavailable("no worker that can be reached has a copy"))?, name).await
     }

@@ -1,6 +1,6 @@
 //! What only the roster tells of a loss: that a whole site is gone, or that a disk may only be unmounted.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use freewheel_protocol::{BlobName, DatasetId, JobId, Location, Loss, Refusal, Registration, Reply, Request};
 use tokio::time::{sleep, timeout};
@@ -44,8 +44,13 @@ impl Gateway {
         Some(Vec::from_iter(BTreeSet::from_iter(roster.into_iter().map(|it| it.site))))
     }
 
-    pub(super) async fn locations(&self, site: &str, dataset: DatasetId) -> Result<Vec<Location>> {
-        let locate = Request::Locate { site: site.into(), dataset };
+    pub(super) async fn locations(
+        &self,
+        site: &str,
+        dataset: DatasetId,
+        blocks: Option<Range<u32>>,
+    ) -> Result<Vec<Location>> {
+        let locate = Request::Locate { site: site.into(), dataset, blocks };
         let is_forgotten = async {
             sleep(SILENCE).await;
             self.handle.roster().await.is_ok_and(|roster| roster.iter().all(|worker| worker.site != site))

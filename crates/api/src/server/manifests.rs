@@ -51,7 +51,7 @@ impl Gateway {
         let mut hashes = BTreeMap::new();
         for site in layout.distinct_sites() {
             let is_its = |block: BlockId| block.index() < layout.blocks.len() && layout.site_of(block) == site;
-            let locations = Box::pin(self.readable_locations(site, dataset.id)).await?;
+            let locations = Box::pin(self.readable_locations(site, dataset.id, None)).await?;
             for location in locations.into_iter().filter(|location| is_its(location.block)) {
                 if location.is_lost {
                     let hash = Hash::default();

@@ -1,6 +1,7 @@
 //! What a lead tells clients about its site.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use freewheel_model::{BlockId, Hash};
 
@@ -76,7 +77,13 @@ impl Lead {
     }
 
     /// Every block of a dataset, whichever site's it is, with the copies that are here. Then any other blobs that are.
-    pub fn copies_of(&mut self, now: Time, dataset: DatasetId, post: &Post) -> Option<Vec<Location>> {
+    pub fn copies_of(
+        &mut self,
+        now: Time,
+        dataset: DatasetId,
+        wanted: Option<&Range<u32>>,
+        post: &Post,
+    ) -> Option<Vec<Location>> {
         let layout = post.library.layouts.get(&self.bring_into_view(now, dataset)?)?;
         let held = self.census.of(dataset).iter().map(|(name, _)| name.block);
         let is_stored = self.planned.as_ref()?.datasets.get(&dataset).is_none_or(|it| it.pinned && it.recipe.is_none());
@@ -89,7 +96,8 @@ impl Lead {
             let is_lost = is_final && copies.iter().all(|(hash, _)| pinned.is_some_and(|pinned| pinned != hash));
             Location { block, home: None, mirror: None, copies, is_lost, is_stuck: false }
         };
-        Some(BTreeSet::from_iter(layout.block_ids().chain(held)).into_iter().map(location).collect())
+        let blocks = layout.block_ids().chain(held).filter(|&block| is_among(wanted, block));
+        Some(BTreeSet::from_iter(blocks).into_iter().map(location).collect())
     }
 
     /// Returns its model, once it has planned for this dataset.
@@ -111,7 +119,13 @@ impl Lead {
 
     /// `None` until it has planned for this dataset. An archived one is first brought into view, and has its manifest
     /// as a last block.
-    pub fn locate(&mut self, now: Time, dataset: DatasetId, post: &Post) -> Option<Vec<Location>> {
+    pub fn locate(
+        &mut self,
+        now: Time,
+        dataset: DatasetId,
+        wanted: Option<&Range<u32>>,
+        post: &Post,
+    ) -> Option<Vec<Location>> {
         let working = self.planned.as_ref()?.datasets.get(&dataset).map(|order| order.model);
         let model = self.bring_into_view(now, dataset)?;
         let is_lost = |block| match working {
@@ -121,7 +135,7 @@ impl Lead {
         let blocks = self.placements.get(&model)?.units.iter().filter_map(|(unit, it)| Some((unit.block()?, *it)));
         let is_filed = working.is_none() || !self.census.versions(dataset, Dataset::MANIFEST).is_empty();
         let manifest = is_filed.then(|| (Dataset::MANIFEST, Default::default()));
-        let locations = blocks.chain(manifest).map(|(block, place)| {
+        let locations = blocks.chain(manifest).filter(|&(block, _)| is_among(wanted, block)).map(|(block, place)| {
             let copies = self.contacts(dataset, block);
             let is_stuck = self.members.are_all_on_sick_disks(copies.iter().map(|(_, holder)| holder.worker));
             // A worker that its peers cannot all reach may be out of a client's reach too.
@@ -139,6 +153,11 @@ impl Lead {
         });
         Some(locations.collect())
     }
+}
+
+/// The list of a block's rows goes with the block.
+fn is_among(wanted: Option<&Range<u32>>, block: BlockId) -> bool {
+    wanted.is_none_or(|wanted| wanted.contains(&crate::RowList::listed_by(block).unwrap_or(block).0))
 }
 
 fn killed(lesson: &Lesson) -> String {

@@ -103,11 +103,11 @@ impl Running {
             {
                 return self.pass_on(now, errand.answered(Err(Refusal::Deleted)));
             }
-            (Some(Request::Locate { dataset, .. }), Some(lead), _) => {
-                lead.locate(now, *dataset, &self.post).map(Reply::Locations)
+            (Some(Request::Locate { dataset, blocks, .. }), Some(lead), _) => {
+                lead.locate(now, *dataset, blocks.as_ref(), &self.post).map(Reply::Locations)
             }
-            (Some(Request::Copies { dataset, .. }), Some(lead), _) => {
-                lead.copies_of(now, *dataset, &self.post).map(Reply::Locations)
+            (Some(Request::Copies { dataset, blocks, .. }), Some(lead), _) => {
+                lead.copies_of(now, *dataset, blocks.as_ref(), &self.post).map(Reply::Locations)
             }
             (Some(_), Some(lead), Some(coordinator)) => return coordinator.receive(now, errand, || lead.call_roll()),
             _ => None,

@@ -251,7 +251,7 @@ impl Client {
             // More machines were destroyed than the promises allow. As in `fetch`, the story goes on regardless.
             return Ok(self.simulation.auditor().catalog.manifests.get(&vector.id).cloned());
         }
-        let answer = self.ask_once(Request::Locate { site, dataset: vector.id }).await?;
+        let answer = self.ask_once(Request::Locate { site, dataset: vector.id, blocks: None }).await?;
         let (Ok(Reply::Locations(locations)), world) = (answer, self.simulation.world()) else { return Ok(None) };
         let mut holders = locations.iter().filter(|it| it.block == name.block).flat_map(|it| &it.copies);
         let bytes = holders.find_map(|(_, holder)| world[Node::of(holder.worker)].disk.synced.get(&name));
@@ -311,7 +311,7 @@ impl Client {
         let manifest: Manifest = blobs.iter().map(|bytes| Hash::of(bytes)).collect();
         for site in &problem.layout.sites {
             let Ok(Reply::Locations(locations)) =
-                self.ask_once(Request::Locate { site: site.clone(), dataset }).await?
+                self.ask_once(Request::Locate { site: site.clone(), dataset, blocks: None }).await?
             else {
                 break;
             };

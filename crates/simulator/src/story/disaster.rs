@@ -156,7 +156,7 @@ async fn read(simulation: &Simulation, client: &Client, job: JobId) -> Result<()
     while let Some(&sought @ BlobName { dataset, .. }) = unread.first() {
         require!(Durable, simulation.now() < deadline, "no site can give {sought:?} of job {job}");
         for site in client.cluster().await?.sites.into_iter().filter(|site| site.reachable) {
-            let answer = client.ask_once(Request::Copies { site: site.name, dataset }).await?;
+            let answer = client.ask_once(Request::Copies { site: site.name, dataset, blocks: None }).await?;
             let (Ok(Reply::Locations(locations)), world) = (answer, simulation.world()) else { continue };
             unread.retain(|name| {
                 let mut holders = locations.iter().filter(|it| it.block == name.block).flat_map(|it| &it.copies);

@@ -252,6 +252,10 @@ pub struct Forced {
 pub struct GetPlaces {
     /// If the site is out of reach or lacks a block, add the copies at other sites. Other blocks may then be listed too.
     pub anywhere: Option<bool>,
+    /// The first block that is wanted.
+    pub start: Option<u32>,
+    /// One past the last.
+    pub end: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -36,7 +36,7 @@ fn a_successor_waits_for_an_origin_that_is_out_of_sight() {
         let site = simulation.world()[lead].site;
         let (far, near): (Vec<_>, Vec<_>) = (0..6).map(Node).partition(|&node| simulation.world()[node].site == site);
         let Ok(Reply::Locations(places)) =
-            client.ask(Request::Locate { site: Fleet::site_name(site), dataset: origin }).await?
+            client.ask(Request::Locate { site: Fleet::site_name(site), dataset: origin, blocks: None }).await?
         else {
             panic!("the origin is nowhere")
         };

@@ -181,7 +181,7 @@ fn a_worker_that_is_set_aside_says_why_and_is_taken_back_once_it_is_well() {
         assert!(sick.aside.is_some_and(|why| why.contains("disk")) && sick.units.is_empty());
         // A reader must still be told of its copies, in case the other holder's disk hangs.
         let dataset = simulation.auditor().catalog.models.values().next().expect("one is loaded").rows.id;
-        let places = client.ask(Request::Locate { site: Fleet::site_name(0), dataset }).await?;
+        let places = client.ask(Request::Locate { site: Fleet::site_name(0), dataset, blocks: None }).await?;
         assert!(
             matches!(&places, Ok(Reply::Locations(all)) if all.iter().all(|it| it.copies.len() >= 2)),
             "{places:?}"

@@ -19,7 +19,8 @@ fn a_result_goes_to_a_bystander_when_its_mirror_is_stalled() {
         let order = order("hedged", &problem(simulation, "cube:side=6,seed=1", 1));
         let model = client.load(&order.problem).await?;
         let dataset = simulation.auditor().catalog.models[&model].rows.id;
-        let Ok(Reply::Locations(places)) = client.ask(Request::Locate { site: Fleet::site_name(0), dataset }).await?
+        let Ok(Reply::Locations(places)) =
+            client.ask(Request::Locate { site: Fleet::site_name(0), dataset, blocks: None }).await?
         else {
             panic!("the model is nowhere")
         };
