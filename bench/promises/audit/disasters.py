@@ -175,14 +175,23 @@ def guests(run):
     faults.note("all guests go", *nodes), [node.wipe() for node in nodes]
 
 
-def destroy(run, victims, loss, at_once=False):
-    """Asks what each result would survive, destroys the machines at once, and reads all that was said to survive."""
+def destroy(run, victims, loss, at_once=False, may_forget=False):
+    """Asks what each result would survive, destroys the machines at once, and reads all that was said to survive.
+
+    With `may_forget`, the operator first forgets the site, if most voters are not left: docs/etcd.md.
+    """
     rec, users = run.rec, run.users
     at_once or run.faults.at_news(run.dice)
+    voters = run.faults.view(30)["voters"] if may_forget else []
     results = rec.get("survival", "/v1/survival", 30)["results"]
     [it.process.kill() for it in victims if it.alive], [it.wipe() for it in victims]
     run.faults.note(f"destroyed: {loss}", *victims)
     rec.note("destruction", number=(number := next(rec.numbers)), loss=loss, machines=len(victims), results=results)
+    left = [it for it in voters if it["present"] and it["machine"] not in map(str, victims)]
+    if voters and 2 * len(left) <= len(voters):
+        for site in sorted({it["site"] for it in voters if it not in left}):
+            if not any(it.alive for it in run.faults.site(int(site.removeprefix("site")))):
+                rec.insist(rec.cli, "forget", "forget", site, seconds=40, may=["not-found"])
 
     asks = History(rec.entries).asks
     layered = {id for id, (ask, _) in asks.items() if users.recipes[ask["model"]]["kind"] == "aquifer"}
@@ -288,8 +297,8 @@ def dwindling(run):
         restore(run, "--wait", 5, "--accept-loss", without=first)
     else:
         time.sleep(12), rec.insist(rec.cli, "forget", "forget", f"site{first[0].site}", seconds=20)
-    wait_until_safe(run, "CP12"), destroy(run, second, "site")
-    faults.heal(), time.sleep(8), wait_until_safe(run, "CP13"), destroy(run, third, "site")
+    wait_until_safe(run, "CP12"), destroy(run, second, "site", may_forget=True)
+    faults.heal(), time.sleep(8), wait_until_safe(run, "CP13"), destroy(run, third, "site", may_forget=True)
     start_afresh(run)
 
 

@@ -229,6 +229,8 @@ def what_is_said_to_survive_does(j):
                 if final and ruin["loss"] == "site":
                     lost = [it for it in final["answer"] if it["job"] == result["job"]]
                     lost = [it for it in lost if it["for_good"] or it.get("without_their_disks")]
+                    # Its right-hand side is owed only if that was said to have crossed too.
+                    lost = [it for it in lost if result["site_with_equations"] or not it["evidence"]]
                     j.check("CP13", not lost, f"{result}, and once the site was back: {lost}")
             if verify and not is_deleted(verify):
                 j.check(

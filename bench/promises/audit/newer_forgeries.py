@@ -164,6 +164,23 @@ def a_result_that_was_said_to_survive_is_lost(f):
     f.find(op, lambda it: (it.get("after"), it["job"]) in safe)["outcome"] = "storage"
 
 
+def _lose_for_good(f, evidence):
+    ruin, final = f.find("destruction", loss="site"), f.find("losses", is_final=True)
+    had_crossed = lambda it: it["site_with_equations" if evidence else "site"]  # noqa: E731
+    job = next(it["job"] for it in ruin["results"] if had_crossed(it) and f.h.may_go[it["job"]] == np.inf)
+    final["answer"].append({"job": job, "for_good": True, "evidence": evidence})
+
+
+@forgery("CP13")
+def heads_that_had_crossed_do_not_come_back(f):
+    _lose_for_good(f, evidence=False)
+
+
+@forgery("CP13")
+def equations_that_had_crossed_do_not_come_back(f):
+    _lose_for_good(f, evidence=True)
+
+
 @forgery("B15")
 def no_night_is_left(f):
     nights = {id for ids in f.h.expendable.values() for id in ids}
