@@ -184,7 +184,8 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [review-of-changed-tests.md](review-of-changed-tests.md) | An independent review of every test and auditor that format 7 changed |
 | [review-of-the-doors.md](review-of-the-doors.md) | An independent review of gateways, guests, tokens and upgrades |
 | [places-for-users.md](places-for-users.md) | Where the workers open stores for named users |
-| [bugs/](bugs/README.md) | A page for each bug that the independent reviews found, fixed or open |
+| [bugs/](bugs/README.md) | A page for each bug, fixed or open, and the list of what is open and what nobody tried |
+| [old-reproductions.md](old-reproductions.md), [what-the-fixes-cost.md](what-the-fixes-cost.md) | Which of the reviews' scripts can no longer be staged, and the tests that stand for them; timings round the fixes |
 | [one-way-in.md](one-way-in.md) | The API as one-way crates, a request apart from the cluster's notes, knowing a job by its problem, and having the leads make every dataset |
 | [test-suite.md](test-suite.md) | What makes the tests slow to build and run |
 | [bugs-found-by-the-simulator.md](bugs-found-by-the-simulator.md), [bugs-found-by-the-fault-runs.md](bugs-found-by-the-fault-runs.md) | What they caught |

@@ -4,7 +4,7 @@ Status: open
 
 Found by: an independent test against MODFLOW.
 
-Tests: none. It is a matter of time alone.
+Tests: none can be written. It is a matter of time alone, and no test asserts on speed. The review's script still shows it: `modflow.solve` took 9.3 processor seconds on crowded cores, and `mf6` 0.06.
 
 **How it showed.** A year of daily steps on 400 cells took `simulate --here` 14 s, and MODFLOW 0.15.
 
