@@ -490,9 +490,9 @@ def rot(run):
         time.sleep(5)
 
 
-@scenario(slow_quarter=False)
+@scenario(options=["--relocate-after", "300"], slow_quarter=False)
 def full(run):
-    """Every disk of a site is full for a while: first with one job running, and then under load."""
+    """Every disk of a site is full for a while: first with one job running, and then under load. No model moves away."""
     rec, users, faults, dice = run.rec, run.users, run.faults, run.dice
     users.load("wide", {"kind": "aquifer", "seed": run.seed, "side": 200, "physics": "table"}, 24)
     site, job = faults.site(dice.randrange(3)), users.submit({"model": "wide"}, {})
