@@ -181,7 +181,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [free-levels.md](free-levels.md) | Islands and hollows: a survey of the solution, in place of each method's own rules |
 | [exact-levels.md](exact-levels.md) | Pumped water that nothing holds: an exact solve that must confirm the certified vector, in place of a search |
 | [review-of-one-answer.md](review-of-one-answer.md) | An independent review of the proof, the bounds and the changed tests, and ten other families |
-| [review-of-changed-tests.md](review-of-changed-tests.md) | An independent review of every test and auditor that format 7 changed |
+| [review-of-changed-tests.md](review-of-changed-tests.md) | Independent reviews of every test and auditor that has changed since format 7 |
 | [review-of-the-doors.md](review-of-the-doors.md) | An independent review of gateways, guests, tokens and upgrades |
 | [places-for-users.md](places-for-users.md) | Where the workers open stores for named users |
 | [bugs/](bugs/README.md) | A page for each bug, fixed or open, and the list of what is open and what nobody tried |

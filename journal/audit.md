@@ -64,3 +64,30 @@ An independent test ran 21 of the scenarios that had been run least, on seeds 27
 | --- | --- | --- |
 | `coordinators` 27011012 | S1: one list had seven jobs running on a model | Probably that a list of jobs mixed records of different moments, which the same test showed with no fault |
 | `power-cuts` 27011007 | G32: after three blackouts in a row, every worker got EIO from its label | The lab's. A mount namespace that another process makes keeps the shut-down file system alive, and mounting its file again gives that one. `unshare --mount sleep 30` beside a cut gave the same error. The lab now mounts a copy then |
+
+## Periods, statistics, coupling and large blocks
+
+| Scenario | What the judge does |
+| --- | --- |
+| `marching`, `periods` | It takes all 40 steps itself, and compares the heads and all eight statistics of each kept step. Periods recur or end in mid-month. Faulty ones must be refused, and store nothing |
+| `coupling` | It recomputes every solve, trials too, from what had been set until then. One step has no solution, and must leave all as it was |
+| `large-blocks`, `large-rot` | Warm nights on three blocks of 130,000 rows, which keep their results in memory. In the second, with no spares, a host's disk rots under such a result. Then that host is killed, and another's disk wiped |
+
+**The judge's own steps** took a new factorisation each, in long doubles, so `marching` had no verdict in six minutes. They now keep their factors, in doubles, with Anderson's acceleration.
+At 5,500 cells that is four to eight times as quick, and the heads are within 3e-9 m of the former ones, where 1e-5 is allowed. Simulations are also judged side by side.
+Drawing them from a few models would have been quicker still, but would have hidden a step that was taken from another simulation.
+Half of the time of any residual went on NaN in long doubles. It now passes over those, to the same bits.
+
+## Every scenario, on `a598f807`
+
+Seeds 27011401 to 27011461, at a load of 50 to 180 on 32 cores. Of 47 scenarios 42 were clean at their first run, and `sampler` on its usual seed.
+
+| Run | Broke | Cause |
+| --- | --- | --- |
+| `lost-sites` 27011404 | A4: `heads` hung | [N1073](bugs/N1073-reads-that-wait-for-a-site-held-up-others.md), now fixed |
+| `modellers` 27011403, `twins` 27011406 | Y6; T11: discarded members stayed | By their records, [N654](bugs/N654-a-reader-that-died-unseen-holds-members.md), which is open |
+| `dwindling` 27011416 | CP3, CP4, CP13, B15: nothing answered after the second site was destroyed | The check's. It is older than the voters, of which most were gone. Its operator now forgets the site then, and only then. 27011446 and 27011447 were clean |
+| `full` 27011426 | G37: a job was taken though a site's disks were full | The check's. The model had moved to the other sites in 6 s, as it now should. The scenario keeps the former wait of 300 s, and 27011461 was clean |
+| `lost-sites` 27011471, on `e7bd37eb` | Y6: a discarded step stayed | The check's. The step that was to replace it was lost with its site, so promise DL6 keeps it. The newest that is left may now stay in that case alone |
+
+`exile` 61190031 had broken CP13 on `3ea999a3`. The check asked for a right-hand side back that had never been said to have crossed. It now asks for that only if it was, and has a forgery for the heads and one for the equations.

@@ -273,3 +273,28 @@ Each was read by somebody who had not written the change.
 | `scenes/guests.rs` | A loss at 80% must now pass, and the expected failure is at 90% | Stricter |
 | `scenes/polishing.rs` | It tries one more bound to find a job that is polished | As strict |
 | `test_space_in_etcd.py` | It counts 900 commits until compaction, which 300 steps used to make | As strict |
+
+## From `91e25c29` to `a598f807`, the rest
+
+Read by somebody who wrote none of them.
+
+| Test | Verdict | Why |
+| --- | --- | --- |
+| `scenes/standbys.rs`, `hard_ground.rs` | Stricter | Three tests and two were added, and no line of an older one changed but its imports |
+| `story/chain` | As strict | The short story draws what it did, in the same order, and still has eight members. The long one is new, and has the same checks |
+| `audit/series.rs`, a step that may go | As strict | A job that has not ended may also go once the next step is certified, unless it is kept |
+| `seeds.rs`, transient runs | **Weaker**, for `--chain` | It no longer demands a seed in which a step's sequel was called off. `--march` demands the same count, under its new name |
+
+## Since `a598f807`
+
+@SINCE@
+
+The same reader changed the recorded check, and somebody else read those changes.
+
+| Check | Change | Verdict |
+| --- | --- | --- |
+| The judge, CP13 | A lost right-hand side is a breach only if it had been said to have crossed | The old one was wrong. As strict as the promise |
+| `dwindling` | The operator forgets a destroyed site if most voters are gone | The same |
+| `full` | No model moves for 300 s, as when it was written | @FULL@ |
+| The judge, Y6 | A discarded step may stay if a later one was lost with its site, and no later one is left | @Y6@ |
+| The judge's own steps, and `sampler` | Doubles, to 1e-8 m; eight statistics for two; three more errands | Nobody else has read these |

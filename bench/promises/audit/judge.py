@@ -514,7 +514,12 @@ class Judge:
                 if batch and batch["zones"]:
                     self.check("T7", id not in listed, f"{what} was to leave only its extract")
                 if simulation and at not in h.kept_steps(name):
-                    self.check("Y6", id not in listed, f"{what} was not to be kept")
+                    # If the later steps were lost with their site, nothing has replaced the newest that is left: DL6.
+                    later = [it for it, place in h.members.items() if place[0] == name and place[1] > at]
+                    is_last_left = listed.isdisjoint(later) and any(
+                        h.when("delete", job=it, is_lost=True) < math.inf for it in later
+                    )
+                    self.check("Y6", id not in listed or is_last_left, f"{what} was not to be kept")
 
     @holds("G9", "G10", "G33", "G36", "O6")
     def results_survive(self):
