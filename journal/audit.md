@@ -90,4 +90,11 @@ Seeds 27011401 to 27011461, at a load of 50 to 180 on 32 cores. Of 47 scenarios 
 | `full` 27011426 | G37: a job was taken though a site's disks were full | The check's. The model had moved to the other sites in 6 s, as it now should. The scenario keeps the former wait of 300 s, and 27011461 was clean |
 | `lost-sites` 27011471, on `e7bd37eb` | Y6: a discarded step stayed | The check's. The step that was to replace it was lost with its site, so promise DL6 keeps it. The newest that is left may now stay in that case alone |
 
+On `e7bd37eb`, the five newest scenarios were clean again, on seeds 27011472 to 27011476.
+
 `exile` 61190031 had broken CP13 on `3ea999a3`. The check asked for a right-hand side back that had never been said to have crossed. It now asks for that only if it was, and has a forgery for the heads and one for the equations.
+
+## What `3ea999a3` wrote and said
+
+On `38c71bec`, its three recorded clusters open: one site, two sites with spares, and two with a simulation under way, which goes on to the right heads. Its README and nine pages of Python run as they are written.
+Its two tutorials for operators need the line `freewheel init`, as the changelog says. With that their commands are today's, which the tests run.

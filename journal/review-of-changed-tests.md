@@ -287,7 +287,15 @@ Read by somebody who wrote none of them.
 
 ## Since `a598f807`
 
-@SINCE@
+Read up to `c09bd22b`, by somebody who wrote none of them. No test was deleted, and no fault test's limits, timing, workload or seeds changed.
+
+| Test | Verdict | Why |
+| --- | --- | --- |
+| `test_statistics`, mended times | Stricter | N980's expected failure must pass, in four cases, and other kept steps must be refused |
+| `hard_ground.rs`, `rehearsal/stores.rs`, `upper/tests.rs` | As strict | Models moved into functions, with the same values and limits |
+| `abdication.rs` | As strict | A new signature, and the same two claims |
+| The simulator's distance to the store | As strict | It differs only where a scene asks |
+| `scenes/seats.rs`, which is new | Its first form was wrong | It failed a seed whose storm had wiped both copies of a block. The user now loads again, and the job must converge |
 
 The same reader changed the recorded check, and somebody else read those changes.
 
@@ -295,6 +303,6 @@ The same reader changed the recorded check, and somebody else read those changes
 | --- | --- | --- |
 | The judge, CP13 | A lost right-hand side is a breach only if it had been said to have crossed | The old one was wrong. As strict as the promise |
 | `dwindling` | The operator forgets a destroyed site if most voters are gone | The same |
-| `full` | No model moves for 300 s, as when it was written | @FULL@ |
-| The judge, Y6 | A discarded step may stay if a later one was lost with its site, and no later one is left | @Y6@ |
+| `full` | No model moves for 300 s, as when it was written | Nobody else has read this |
+| The judge, Y6 | A discarded step may stay if a later one was lost with its site, and no later one is left | Nobody else has read this |
 | The judge's own steps, and `sampler` | Doubles, to 1e-8 m; eight statistics for two; three more errands | Nobody else has read these |

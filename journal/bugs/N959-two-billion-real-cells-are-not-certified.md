@@ -4,7 +4,9 @@ Status: open
 
 Found by: [runs at full size](../where-the-time-goes.md#6-is-real-ground-certified-without-the-churn).
 
-Tests: none.
+Tests: `tests/test_real_ground.py::test_a_place_that_held_up_a_billion_cells_is_certified_in_two_blocks`
+
+That holds two places that were mended. No test can be expected to fail for the rest, which shows only on a fleet.
 
 **How it shows.** `bench/fleet --model europe --cells 2e9 --period 2 --seed 270110` runs to its time limit. All but a few of 3,888 blocks are done in 80 s, and the few differ from build to build.
 

@@ -4,7 +4,7 @@ Independent reviews of `9350df9` and `c3f1440b` looked for ways to lose data, gi
 Each bug that they found has a page [in this folder](.), named `ID-some-words.md`. It says whether the bug is fixed or open, who found it, which tests show it, how it showed,
 its cause, the fix and what that cost, and any attempt that failed.
 
-An open bug has a test that is expected to fail, with its ID in the reason, and a line in [the known issues](../../docs/known-issues.md).
+An open bug has a line in [the known issues](../../docs/known-issues.md), and a test that is expected to fail, with its ID in the reason, if one can be written.
 A bug with any part left is open.
 
 The line `Found by:` names the review, check or test that found the bug, or says that this is not recorded.
@@ -23,23 +23,48 @@ The letter of an ID says which review reported it. The list of promises has IDs 
 | F | A real fleet | Q | The roots of the wrong heads |
 | U | Other people's files and programs | V | A regional model, tried as a new user would |
 
-## What is open, and what was tried
+## What is open
 
-| | Losses and wrong answers | Others |
-| --- | --- | --- |
-| A fix was built, and failed, was undone or is partial | | J8, J9, J91, N126, N707, N708, N719, N732, N742, N959, T1406 |
-| No time for a fix | | J89, N654, N757, N773, N800, N874 |
-| Nothing beyond what its page tells | | N430 |
+We know of no loss, and of no wrong answer that has been shown. Begin with the suspicions below that could be one.
 
-These were seen or read, were not tried further, and have no page:
-- A dry column with a dry well gets a gradient by recharge of 0, and not NaN.
-- Under `NEWTON`, some closed basins that begin below their roots end with 3, though they have an answer.
-- A pond with a surplus of 1e-4 m³ a day stood at 3.4 to 10 m, by the guess. A later hollow can stay filled by a bisection's trial spills.
-- One `drain` after a site was wiped was refused for its former folder while all results were whole.
-- By reading, arrays of zones skip the check of the projection.
-- `seal --partial` locks a store that had no seal. The manual's way to undo that is untried.
-- A model in degrees that states no unit takes a night in feet. A lazy `Dataset` of a damaged store is not checked. A GeoTIFF with a compound projection loses it. A root's projection may differ between two sites' copies.
-- Python's `submit` of a `Model` gives up while one of its sites is away, though the model has moved. Its name works.
-- The simulator's operator forgets lost voters unasked. Two tests of lone machines went with the old rule, and have no successor.
-- `ledger.rs` had a wait with no limit, which we did not look at again.
-- No Python test has a model move back by default, nor a site return after a simulation has left it.
+| | Bug | What was tried | Expected to fail |
+| --- | --- | --- | --- |
+| A night is not certified | N959, two billion real cells | Many of its places are mended | No: only a fleet shows it |
+| | N708, an overdrawn delta; N773, a faint doublet | Traced in part, with no fix | Yes |
+| | N1074, a very stiff river | Nothing | Yes |
+| | J9, a sealed aquifer; N800, a long row | Mended in part | Yes |
+| A cluster waits or refuses | N654, a dead reader holds discarded members. The recorded check meets it most often | Mended in part. Its page has two cures | Yes |
+| | J91, a simulation stays with a lost site | Mended in part. Each cure costs a promise or the speed of steps | Yes |
+| | N742, commands give up while syncs are slow | Mended for watchers | Yes |
+| | J8, a former id; N707, a wrong site; N719, an old simulation's folder | Mended in part | Yes |
+| | N757, a drain beside a crawling machine; J89, endless faults | No fix | Yes |
+| Only slow | N126, an overdrawn aquifer; N430, a late loss of guests | See their pages | Yes |
+| | T1406, tiny steps | Mended in part | No: it is only time |
+| | N874, a tiny aquifer; N732, a late crowd in the simulator | Neither can be reproduced now | No |
+
+[The marks that were missed](../missed-marks.md) are a list of their own.
+
+## Seen or read, and not followed up
+
+These have no page. The first row could be wrong answers.
+
+| | |
+| --- | --- |
+| Input | A model in degrees that states no unit takes a night in feet. A lazy `Dataset` of a damaged store is not checked. A GeoTIFF with a compound projection loses it. A root's projection may differ between two sites' copies |
+| Refusals | Under `NEWTON`, some closed basins that begin below their roots end with 3, though they have an answer. One `drain` after a site was wiped was refused for its former folder. Python's `submit` of a `Model` gives up while one of its sites is away, though its name works |
+| Stores | `seal --partial` locks a store that had no seal, and the manual's way to undo that is untried. `simulate --out X.zarr` ends with 2 if it has nothing left to do |
+| Operating | On shared cores workers are set aside as slow so often that `doctor` cannot gate a rolling restart. For some seconds after a drain, `doctor` says to start that machine. When all disks shrank at once, spares filled one whose report of its room was old |
+| Sharing | Users get no fair shares, so a what-if waits behind another's batch |
+| The live page | Jobs have no dates, only one job's blocks are shown, and events name a worker by its address ([N840](N840-the-live-page-hid-danger-and-showed-old-news.md)) |
+| `freewheel.solve` | The worst gap against SciPy, a well-mixed graph at four or five times, is [measured and not mended](../any-matrix.md#against-scipy-and-pyamg) |
+
+## What nobody tried
+
+- **Under the recorded check:** what [its list](../../bench/promises/audit/LIST.md) holds by `none` or by a test alone. Nor have gateways, upgrades, object stores, yearly statistics, a coupling's windows, dry ground or real ground been under its faults.
+  Its largest site has six workers, so deputies, relief among many hosts and the choice of a lead's machine meet faults only in the simulator and in single runs on fleets.
+- **Eighteen [old reproductions](../old-reproductions.md#not-staged)**, for which tests stand.
+- **The live page** with a full disk, guests, gateways or over 1,000 blocks.
+- **Long queues:** a night behind 5,000 queued jobs, or beside 10,000 kept results of the month's model.
+- **In Python's tests:** a model that moves back by default, and a site that returns after a simulation has left it. The fault tests keep the former wait of 300 s before a move.
+- **In the simulator:** an operator who does not forget lost voters. Two tests of lone machines went with the old rule, and have no successor.
+- **A test that fails without them,** for the growth, the record, the cut and the resumed leap of [joint solves](../slow-places-at-full-size.md).
