@@ -287,13 +287,14 @@ Read by somebody who wrote none of them.
 
 ## Since `a598f807`
 
-Read up to `c09bd22b`, by somebody who wrote none of them. No test was deleted, and no fault test's limits, timing, workload or seeds changed.
+Read up to `c6aff78d`, by somebody who wrote none of them. No test was deleted. One scene's timing changed after it had failed, and no other's limits, timing, workload or seeds.
 
 | Test | Verdict | Why |
 | --- | --- | --- |
 | `test_statistics`, mended times | Stricter | N980's expected failure must pass, in four cases, and other kept steps must be refused |
 | `hard_ground.rs`, `rehearsal/stores.rs`, `upper/tests.rs` | As strict | Models moved into functions, with the same values and limits |
-| `abdication.rs` | As strict | A new signature, and the same two claims |
+| `abdication.rs`, `link/tests.rs`, and the simulator's requests for places | As strict | New signatures, and the same claims |
+| `spares_that_have_crossed_still_count_once_no_more_may` | As strict about spares. **It no longer meets the state in which it failed** | A wait now parts its faults, which had come to take three of five voters at once. Without most voters a request may be refused, so the old scene asked too much. But the coordinator answered that nothing was out of reach, which is [not followed up](bugs/README.md#seen-or-read-and-not-followed-up) |
 | The simulator's distance to the store | As strict | It differs only where a scene asks |
 | `scenes/seats.rs`, which is new | Its first form was wrong | It failed a seed whose storm had wiped both copies of a block. The user now loads again, and the job must converge |
 
@@ -303,6 +304,6 @@ The same reader changed the recorded check, and somebody else read those changes
 | --- | --- | --- |
 | The judge, CP13 | A lost right-hand side is a breach only if it had been said to have crossed | The old one was wrong. As strict as the promise |
 | `dwindling` | The operator forgets a destroyed site if most voters are gone | The same |
-| `full` | No model moves for 300 s, as when it was written | Nobody else has read this |
-| The judge, Y6 | A discarded step may stay if a later one was lost with its site, and no later one is left | Nobody else has read this |
+| `full` | No model moves for 300 s, as when it was written | As strict. The default's move off full disks is not tried there |
+| The judge, Y6 | A discarded step may stay if a later one was lost with its site, and no later one is left | As strict as the promise |
 | The judge's own steps, and `sampler` | Doubles, to 1e-8 m; eight statistics for two; three more errands | Nobody else has read these |

@@ -54,6 +54,7 @@ These have no page. The first row could be wrong answers.
 | Refusals | Under `NEWTON`, some closed basins that begin below their roots end with 3, though they have an answer. One `drain` after a site was wiped was refused for its former folder. Python's `submit` of a `Model` gives up while one of its sites is away, though its name works |
 | Stores | `seal --partial` locks a store that had no seal, and the manual's way to undo that is untried. `simulate --out X.zarr` ends with 2 if it has nothing left to do |
 | Operating | On shared cores workers are set aside as slow so often that `doctor` cannot gate a rolling restart. For some seconds after a drain, `doctor` says to start that machine. When all disks shrank at once, spares filled one whose report of its room was old |
+| Monitors | In the simulator, with three of five voters gone at once, the list of losses was empty while a block was out of reach. Whether the API then refuses was not tried. The scene `spares_that_have_crossed_still_count_once_no_more_may` shows it, without its wait after the keeper's crash |
 | Sharing | Users get no fair shares, so a what-if waits behind another's batch |
 | The live page | Jobs have no dates, only one job's blocks are shown, and events name a worker by its address ([N840](N840-the-live-page-hid-danger-and-showed-old-news.md)) |
 | `freewheel.solve` | The worst gap against SciPy, a well-mixed graph at four or five times, is [measured and not mended](../any-matrix.md#against-scipy-and-pyamg) |
