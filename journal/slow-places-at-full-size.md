@@ -21,6 +21,7 @@ The second and third make one rule: **where a border goes on stalling, one owner
 A body may grow after two spells, for three: the slowest of the hard set then took 40 rounds for 53.
 
 One case of the hard set's first twelve never ended, and now all 48 do, in 30 to 53 rounds. Inertia changed none of 24 of them, and one of 72 regional models, by a round.
+Seven more of the fleet's slower blocks converge in their windows: three in 35 to 48 rounds, two of them also in a warm night, and four in 51 to 77 ticks.
 
 ## Levels that diverge
 
@@ -46,6 +47,7 @@ The sweeps of over a second had been the leap that swung.
 | Cutting out 48 columns each way | 5e-8 after 55 rounds |
 
 - **Cut bodies can slow water that the top was moving well.** An overdrawn hollow of 220 columns across, on the corner of four blocks, takes 80 sweeps for 55.
+- In blocks of 43 columns a side, growth is no gain on the whole: 40 pumped plains took from a seventh fewer sweeps to a half more.
 - A search takes up to 25 ticks behind a slow link, since it fetches little in each round trip.
 - The hard set takes 37 rounds, and the slowest blocks' interiors as many in one block. That is the bulk's cost, and no rule here lessens it.
 - Growth, the record, the cut and a resumed leap have no test that fails without them. They were shown on windows of 1.5 million cells, and in 90 small plains that we drew, none needed growth.
