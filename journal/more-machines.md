@@ -45,8 +45,9 @@ On 27 machines of 4 cores, from zero with the set-up kept, and before the change
 | It is five times slower, and its vitals do not show it | 1.14 | 1.3 |
 | The coordinator falls silent; with etcd's leader | 1.27; 1.40 | 1.3 |
 | A worker does, during the last snapshot | 1.32 | 1.3 |
-| The worst of 30 nights of weather | 1.62 | 1.5 |
+| The worst of 30 nights of weather; of 31 others, after those changes | 1.62; **1.77** | 1.5 |
 
+The two worst of the 30 were N1035, and now take 1.2. The worst of the 31 had two slow machines, and one held the last snapshot for 2.5 s before it was given up. The next worst took 1.40.
 No change was aimed at the first five rows. Earlier pages have higher figures for warm nights, which are shorter.
 
 ## Relief on real ground
@@ -61,5 +62,6 @@ Neither change has run on a fleet.
 
 ## What is left
 
-- A host that is slow from a night's start holds up the first sweep of all. That makes the worst simulated nights.
+- A host that is slow from a night's start holds up the first sweep of all. Such nights take up to 1.5 times a calm one.
+- A host that turns slow during the last snapshot is waited for too long.
 - A thousand processes on one machine are bound by its processors: 544 processor seconds on 32 cores.

@@ -6,7 +6,7 @@ Found by: timing `a1239967`.
 
 Tests: `tests/test_unconfirmed_news.py::test_a_command_is_answered_while_every_sync_takes_seconds_and_a_job_reports`
 
-It first showed in 1 run of 3 of `bench/nightly --workers 1000 --blocks 8000 --kill worker --no-resolve --seed 27012290`, and in none of 3 on `c0bd6c09`.
+It first showed in 1 run of 3 of `bench/nightly --workers 1000 --blocks 8000 --kill worker --no-resolve --seed 27012290`, and in none of 3 on `c0bd6c09`, nor in one on `a598f807`.
 
 **How it shows.** `submit --wait` ended with "gave up after 61 s: etcd answers, but too few workers ha". The rest of the message and the logs were not kept.
 
