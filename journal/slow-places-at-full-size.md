@@ -31,6 +31,8 @@ The logs then showed 21 of 63 middle blocks over 1e8. The residual on their free
 A large unit keeps its levels when a few links grow, and its smoother takes all of a row's links to have grown alike. That does not conserve water, and where links have grown a hundredfold the cycle can lead uphill.
 A unit with under 20,000 points always builds again, so no window shows it unless it is told to bear misfits too. A grid with one rough square does: each of 24 reached 1e57 or more in 40 cycles, and now 1e-18.
 
+In the next two nights at full size no upper unit passed 2e8.
+
 The test costs two products with the matrix, and is made only after the residual has risen. It fired twice in three windows under delay, and never on the province's. The sum of the tops' sketches has no such guard.
 
 ## The cost of a sweep

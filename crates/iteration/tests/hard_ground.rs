@@ -303,3 +303,19 @@ fn pumped_plain(seed: u32) -> Store {
 fn a_leap_does_not_swing_a_pond_across_its_level_for_ever() {
     assert_solved_within(60.0, &pumped_plain(19), &[4]);
 }
+
+#[test]
+fn a_block_is_disturbed_by_an_owners_new_heads_though_no_ring_shows_them() {
+    // That is the channel on which an owner sends its heads.
+    let (core, mut rehearsal) = (Channel::Start(10), rehearsal(&overdrawn_hollow(64.0, 30.0), 2));
+    while rehearsal.edges_between_blocks(core) == 0 {
+        assert!(rehearsal.members[&block(0)].sweeps < 60);
+        rehearsal.run_for(0.005);
+    }
+    let (reader, stale) = rehearsal.newest_between_blocks(core).unwrap();
+    assert!(rehearsal.solve(1e-7, 3.0).residual <= 1e-7);
+    let unit = &mut rehearsal.members.get_mut(&reader).unwrap().unit;
+    let calm = unit.disturbance().unwrap();
+    unit.receive(stale);
+    assert!(unit.disturbance().unwrap() > 1e3 * calm, "{calm}");
+}

@@ -18,7 +18,7 @@ mod systems;
 use std::{collections::BTreeMap, sync::Arc};
 
 use events::Event;
-use freewheel_iteration::{Channel, Method, Payload, Role, Start, Unit, UnitId};
+use freewheel_iteration::{Channel, Method, Payload, Role, Start, Unit, UnitId, Update};
 use freewheel_model::{Layout, Parts, Patch, Slab};
 use links::{Edge, Links};
 pub use losses::survives_any_losses;
@@ -209,6 +209,12 @@ impl Rehearsal {
     /// How many of their neighbours blocks have sent something to on this channel, in this run.
     pub fn edges_between_blocks(&self, channel: Channel) -> usize {
         self.newest.keys().filter(|edge| edge.channel == channel && edge.from.tier == 0 && edge.to.tier == 0).count()
+    }
+
+    /// The latest that one such neighbour was sent, and which it is.
+    pub fn newest_between_blocks(&self, channel: Channel) -> Option<(UnitId, Update)> {
+        let (edge, payload) = self.newest.iter().find(|(edge, _)| edge.channel == channel && edge.to.tier == 0)?;
+        Some((edge.to, Update { peer: edge.from, channel, payload: payload.clone() }))
     }
 
     /// The units that share a worker with this one, itself included.

@@ -171,6 +171,18 @@ impl Joints {
         self.bodies = bodies.into_iter().filter(|body| !self.is_a_seniors(system, body.seed)).collect();
     }
 
+    /// About the squared residual that is left on the border until the cores that have come are taken. No ring need show that.
+    pub fn disturbance(&self, system: &System, x: &[f64]) -> f64 {
+        let columns = self.sides.iter().flat_map(|side| &side.core).flat_map(Heads::iter);
+        let mut heads =
+            Vec::from_iter(columns.flat_map(|(place, heads)| system.slots_at(place).zip(heads.iter().copied())));
+        if heads.is_empty() {
+            return 0.0;
+        }
+        heads.sort_unstable_by_key(|it| it.0);
+        self.watch.as_ref().map_or(f64::INFINITY, |watch| watch.squared_stirs(x, &heads))
+    }
+
     fn is_a_seniors(&self, system: &System, place: Place) -> bool {
         let seniors = || self.sides.iter().zip(&self.neighbours).filter(|it| it.1.is_senior);
         system.slots_at(place).any(|slot| seniors().any(|(side, _)| side.held.binary_search(&slot).is_ok()))

@@ -106,6 +106,15 @@ impl Watch {
         squared
     }
 
+    /// The sum of those of a move from `x` to some `heads`, which are in the order of their slots.
+    pub fn squared_stirs(&self, x: &[f64], heads: &[(usize, f64)]) -> f64 {
+        let stir = |cell: &Cell| {
+            let head = heads[heads.binary_search_by_key(&cell.slot, |it| it.0).ok()?].1;
+            Some(cell.conductance * (head.max(cell.bottom) - x[cell.slot].max(cell.bottom)))
+        };
+        self.cells.iter().filter_map(stir).map(|stir| stir * stir).sum()
+    }
+
     /// Until the neighbours have answered, the same moves are made again and again on any ground. Trouble that soon passes costs no messages.
     pub fn awaits_round_trip(&self) -> bool {
         self.is_suspicious && !self.has_been_answered
