@@ -116,6 +116,17 @@ def test_a_job_is_refused_or_waits_rather_than_be_given_to_workers_without_room(
         wait_until(lambda: blocks() == [2, 2, 2] and not message(), "the job to go on")
 
 
+def test_a_job_that_cannot_start_on_a_whole_site_ends_with_that_reason(tmp_path, monkeypatch):
+    """So does one that was admitted before a site that had just started had told its room."""
+    with LocalCluster(tmp_path, "--sites=1", "--workers=3") as cluster:
+        cluster.run("load", "basin:side=192", "--blocks", 6, "--overlap", 2).json()
+        job = cluster.run("submit", "basin", *ENDLESS).json()["id"]
+        monkeypatch.setenv("FREEWHEEL_MEMORY_MB", str(PROGRAM_MB + 1))
+        cluster.run("cluster", "down").json(), cluster.run("cluster", "up").json()
+        ended = wait_until(lambda: (it := cluster.run("status", job).json())["state"] in ENDED and it, "an end", 90)
+        assert ended["state"] == "not-certified" and "does not fit in memory" in ended["message"]
+
+
 def estimates_over_use(cluster, jobs):
     """For each gallery model and method: the memory that a job is said to need, over what the workers grow by."""
     commands = [worker.command for worker in cluster.workers]

@@ -196,6 +196,17 @@ impl Coordinator {
         self.steer(now, id, |strategy| strategy.restart(true));
     }
 
+    /// A site that has yet to tell its room refuses nothing. This is what it would have said of a job that cannot start.
+    fn late_refusal(&self, run: &Run, sites: &Sites) -> Option<String> {
+        let job = self.job(run.order.job).filter(|job| job.member.is_none() && !run.is_underway())?;
+        let is_first_method = run.order.method == job.options.method.unwrap_or_else(|| Method::ladder(&run.layout)[0]);
+        let footprint = is_first_method.then(|| Footprint::of(&run.layout))?;
+        match sites.check_room("job", footprint, run.order.method, self.copies, false, |_| 0) {
+            Err(Refusal::TooLarge(why)) => Some(why),
+            _ => None,
+        }
+    }
+
     /// Why a running job should end for lack of memory, if it should. Only its own lessons are held against it.
     pub(super) fn starvation(&mut self, now: Time, id: JobId, sites: &Sites) -> Option<String> {
         let run = self.runs.get(&id)?;
@@ -212,6 +223,8 @@ impl Coordinator {
                 // While others run, it may be one of those that has no room.
                 let is_hopeless = room.is_at_full_strength() && self.runs.len() == 1;
                 is_hopeless.then(|| (outgrew(run, site, room), PATIENCE_IN_PEACE))
+            } else if let Some(refusal) = self.late_refusal(run, sites).filter(|_| room.is_at_full_strength()) {
+                Some((refusal, PATIENCE))
             } else {
                 // It was admitted for its first method only.
                 let has_stepped_down = method != chosen.unwrap_or_else(|| Method::ladder(&run.layout)[0]);
