@@ -317,3 +317,25 @@ Memory peaked at 171 bytes a cell, and 24 GB on the fullest machine. A cell cost
 ## 10. Are both nights of real ground certified?
 
 **Question:** the upper tiers now step back from a cycle that goes uphill, relief moves less, and blocks with only discord left wait for news. Only this size has those levels. Is the next night certified, and what do both take? And what does the province take beside `3ea999a3` on one fleet?
+
+The build was `38c71bec`, on a slow fleet of 54. Single runs, in this order.
+
+**Real ground** loaded in 70 s, and its cold night was certified in 111.6 s. No upper tier diverged. **The next night was not certified in 130 s.**
+Its blocks were done at 95 s, but three snapshots then missed by up to a half. A block on a border had rested for 14 s while a neighbour's joint solve moved its heads ([N1014](bugs/N1014-a-resting-block-overlooks-an-owners-heads.md)). We first suspected the trimmer.
+
+| The province, in seconds | Load | Cold | Three nights, each from the last | Their sweeps |
+| --- | --- | --- | --- | --- |
+| `38c71bec` | 29.4 | 20.6 | 18.7, 15.5, 19.1 | 19 to 21 |
+| `3ea999a3` | 42.7 | 28.8 | 21.9, 21.9, 21.5 | 29 to 32 |
+| `a598f807` | 28.0 | 17.3 | 18.1, 15.5, 16.7 | 21 |
+
+The first row's last night was recomputed, as 1.125e-9 for the certified 1.126e-9, and peaked at 289 bytes a cell.
+**Waiting for news had made the province slower**: the job's worst block had only discord left, and so swept twice a second. The run cost 156 core-hours.
+
+## 11. Is the next night certified once resting blocks wake?
+
+**Question:** that cure was inferred from logs, and no small model shows a missed snapshot. Are both nights now certified?
+
+## 12. Can ten billion cells be read?
+
+**Question:** a reader is now told only of the blocks near those it wants. Can 888 readers then fetch the whole result, and is it right?
