@@ -172,15 +172,16 @@ impl Joints {
     }
 
     /// About the squared residual that is left on the border until the cores that have come are taken. No ring need show that.
-    pub fn disturbance(&self, system: &System, x: &[f64]) -> f64 {
+    /// It is not known before the border is watched.
+    pub fn disturbance(&self, system: &System, x: &[f64]) -> Option<f64> {
         let columns = self.sides.iter().flat_map(|side| &side.core).flat_map(Heads::iter);
         let mut heads =
             Vec::from_iter(columns.flat_map(|(place, heads)| system.slots_at(place).zip(heads.iter().copied())));
         if heads.is_empty() {
-            return 0.0;
+            return Some(0.0);
         }
         heads.sort_unstable_by_key(|it| it.0);
-        self.watch.as_ref().map_or(f64::INFINITY, |watch| watch.squared_stirs(x, &heads))
+        Some(self.watch.as_ref()?.squared_stirs(x, &heads))
     }
 
     fn is_a_seniors(&self, system: &System, place: Place) -> bool {
