@@ -319,3 +319,8 @@ fn a_block_is_disturbed_by_an_owners_new_heads_though_no_ring_shows_them() {
     unit.receive(stale);
     assert!(unit.disturbance().unwrap() > 1e3 * calm, "{calm}");
 }
+
+#[test]
+fn a_body_is_kept_though_it_has_been_solved_to_the_floor() {
+    assert_solved_within(50.0, &pumped_plain(4), &[9]);
+}
