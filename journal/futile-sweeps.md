@@ -27,7 +27,7 @@ The command adds about 1,200 for loading. No function has over 4.3%.
 
 | Change | By itself |
 | --- | --- |
-| **A block is *ahead*** while its residual and its news are each under a sixth of its discord. It then sweeps once a round, or once a second | On one build, 43 sweeps became **33 and 35.5**, and 18.7 µs became 14.0 and 17.6. In 12 blocks on 8 threads, India took 17.5 for 18.9, and a drought 31.5 for 32. The province takes 17.5 either way |
+| **A block is *ahead*** while its residual and its news are each under a sixth of its discord. It then waits for a round, but for no more than four of its own sweeps, or a second | On one build, 43 sweeps became **33 and 35.5**, and 18.7 µs became 14.0 and 17.6. In 12 blocks on 8 threads, India took 17.5 for 18.9, and a drought 31.5 for 32. The province takes 17.5 either way |
 | **A steady aquifer always makes cycles** | The next night takes **15.5 sweeps for 20.2**, and 0.59 of a cold one's time for 0.67. A cold night saves about 200 ns |
 | A search finds its columns' neighbours in one pass, and not in a map | About 1,200 ns became 600, with the same bodies |
 
@@ -44,6 +44,7 @@ It tried again at its third and sixth sweep. Those are just the sweeps at which 
 | All blocks sweep while the ponds settle | They do not. Resting works, and the waste was among the unfinished ones |
 | A block that is ahead can sit out, as one that has settled does | 41 sweeps. Whenever no task had ended for 25 ms, every free thread took such a block |
 | It should wait for more news, and for two rounds | 34 sweeps and 13.5 µs, which is the same. Stalls on borders are found by counting sweeps, so the shorter wait was kept |
+| A whole round's wait does no harm | On 54 machines a round of the province is 25 sweeps long. Its slowest block then swept every 0.4 s, for 0.15, and a night took 19.1 s for 16.7. Hence the limit of four sweeps, which the figures above lack |
 | The opening's strays need only be restrained | Saves 300 to 400 ns, and Europe takes as many sweeps. India takes 19 for 16.7 |
 | They need not be sought in the first two sweeps | Europe had not converged after 70 rounds |
 | The next night should keep its region, or choose one at once | 15.5 and 15.7 sweeps, for 15.5 |

@@ -8,7 +8,7 @@
 //! ground most blocks are done in half the time of the hardest. Their sweeps would cost as much again, and keep that one from a thread.
 //! One that is frozen for a snapshot that should end the job rests too, since packing, sending and tallying need the cores.
 //!
-//! A block that is [ahead](Need::Ahead) sweeps once a round, however many threads are free. Beside a slow neighbour it would make the same sweep again and again.
+//! A block that is [ahead](Need::Ahead) waits a little for news, however many threads are free. Beside a slow neighbour it would make the same sweep again and again.
 
 use std::time::Duration;
 
@@ -27,6 +27,9 @@ use crate::{
 
 /// A block that cannot tell whether its neighbours have undone its work looks again after this many rounds of its worker.
 const ROUNDS_SAT_OUT: f64 = 5.0;
+/// One that is ahead waits for a round, but no longer than so many of its own sweeps. That saves most of them, and a longer wait would
+/// add to every exchange of a slow place on a border.
+const SWEEPS_WAITED: f64 = 4.0;
 /// Any step is worthwhile after this long. Blocks that keep each other busy would otherwise starve one that waits for more
 /// news, and all who wait for it.
 const LONGEST_NEGLECT: Duration = Duration::from_secs(1);
@@ -70,8 +73,9 @@ impl Troupe {
                 worthwhile_at if worthwhile_at <= now => (now, Rank::Fresh),
                 worthwhile_at => (worthwhile_at.min(self.idling.pause_ends()), Rank::Stale),
             };
-            let next_round = resident.stepped_at + round.min(LONGEST_NEGLECT);
-            let next_round = if is_idle { next_round.min(self.idling.pause_ends()) } else { next_round };
+            let own_sweeps = Duration::from_secs_f64(SWEEPS_WAITED * resident.progress.sweep_s);
+            let wait_ends = resident.stepped_at + round.min(own_sweeps).min(LONGEST_NEGLECT);
+            let wait_ends = if is_idle { wait_ends.min(self.idling.pause_ends()) } else { wait_ends };
             let (at, rank) = match (resident.readiness(), resident.need(work.ample)) {
                 (Readiness::Fresh | Readiness::Stale, _) if last.is_some_and(|it| resident.is_frozen_for(it)) => {
                     at_rest()?
@@ -80,7 +84,7 @@ impl Troupe {
                 // Only a block's steps earn credit, so one that waited for credit could wait for ever.
                 (Readiness::Urgent, _) if self.credit_s >= 0.0 || resident.id.block().is_some() => (now, Rank::Urgent),
                 (Readiness::Urgent, _) => (now, Rank::OutOfCredit),
-                (Readiness::Fresh | Readiness::Stale, Need::Ahead) if now < next_round => (next_round, Rank::Stale),
+                (Readiness::Fresh | Readiness::Stale, Need::Ahead) if now < wait_ends => (wait_ends, Rank::Stale),
                 (Readiness::Fresh, Need::Unfinished | Need::Ahead | Need::Disturbed) => (now, Rank::Fresh),
                 (Readiness::Fresh, Need::Unknown) => after(sitting_out),
                 (Readiness::Blocked, _) => return None,
