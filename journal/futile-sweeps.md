@@ -44,7 +44,7 @@ It tried again at its third and sixth sweep. Those are just the sweeps at which 
 | All blocks sweep while the ponds settle | They do not. Resting works, and the waste was among the unfinished ones |
 | A block that is ahead can sit out, as one that has settled does | 41 sweeps. Whenever no task had ended for 25 ms, every free thread took such a block |
 | It should wait for more news, and for two rounds | 34 sweeps and 13.5 µs, which is the same. Stalls on borders are found by counting sweeps, so the shorter wait was kept |
-| A whole round's wait does no harm | On 54 machines a round of the province is 25 sweeps long. Its slowest block then swept every 0.4 s, for 0.15, and a night took 19.1 s for 16.7. Hence the limit of four sweeps, which the figures above lack |
+| A whole round's wait does no harm | On 54 machines a round of the province is 25 sweeps long. Its slowest block then swept every 0.4 s, for 0.15, and a night took 19.1 s for 16.7. Hence the limit of four sweeps, with which the night of nine million took 34.5 sweeps and 15 µs in one run. That has not been on a fleet |
 | The opening's strays need only be restrained | Saves 300 to 400 ns, and Europe takes as many sweeps. India takes 19 for 16.7 |
 | They need not be sought in the first two sweeps | Europe had not converged after 70 rounds |
 | The next night should keep its region, or choose one at once | 15.5 and 15.7 sweeps, for 15.5 |
