@@ -29,8 +29,7 @@ We know of no loss, and of no wrong answer that has been shown. Begin with the s
 
 | | Bug | What was tried | Expected to fail |
 | --- | --- | --- | --- |
-| A night is not certified | N959, two billion real cells | Many of its places are mended | No: only a fleet shows it |
-| | N708, an overdrawn delta; N773, a faint doublet | Traced in part, with no fix | Yes |
+| A night is not certified | N708, an overdrawn delta; N773, a faint doublet | Traced in part, with no fix | Yes |
 | | N1074, a very stiff river | Nothing | Yes |
 | | J9, a sealed aquifer; N800, a long row | Mended in part | Yes |
 | A cluster waits or refuses | N654, a dead reader holds discarded members. The recorded check meets it most often | Mended in part. Its page has two cures | Yes |
