@@ -54,6 +54,8 @@ These have no page. The first row could be wrong answers.
 | Stores | `seal --partial` locks a store that had no seal, and the manual's way to undo that is untried. `simulate --out X.zarr` ends with 2 if it has nothing left to do |
 | Operating | On shared cores workers are set aside as slow so often that `doctor` cannot gate a rolling restart. For some seconds after a drain, `doctor` says to start that machine. When all disks shrank at once, spares filled one whose report of its room was old |
 | Monitors | In the simulator, with three of five voters gone at once, the list of losses was empty while a block was out of reach. Whether the API then refuses was not tried. The scene `spares_that_have_crossed_still_count_once_no_more_may` shows it, without its wait after the keeper's crash |
+| Hard ground | [Europe's drought with a quarter of its columns absent](../other-ground.md) costs nine times as much in four blocks as in one. One random aquifer of 300 outlasts 20 s. One admitted job of nine ran to its limit of 90 s at the least memory, for no known reason |
+| Fleets | After a lead was destroyed, one link carried no rings for 15 s. Its slowness is unexplained |
 | Sharing | Users get no fair shares, so a what-if waits behind another's batch |
 | The live page | Jobs have no dates, only one job's blocks are shown, and events name a worker by its address ([N840](N840-the-live-page-hid-danger-and-showed-old-news.md)) |
 | `freewheel.solve` | The worst gap against SciPy, a well-mixed graph at four or five times, is [measured and not mended](../any-matrix.md#against-scipy-and-pyamg) |
@@ -62,6 +64,7 @@ These have no page. The first row could be wrong answers.
 
 - **Under the recorded check:** what [its list](../../bench/promises/audit/LIST.md) holds by `none` or by a test alone. Nor have gateways, upgrades, object stores, yearly statistics, a coupling's windows, dry ground or real ground been under its faults.
   Its largest site has six workers, so deputies, relief among many hosts and the choice of a lead's machine meet faults only in the simulator and in single runs on fleets.
+- **At size:** a lost lead since N1036's fix, the shorter silences among 1,000 processes, and the lower estimates of memory at the least limit that admits a job.
 - **Eighteen [old reproductions](../old-reproductions.md#not-staged)**, for which tests stand.
 - **The live page** with a full disk, guests, gateways or over 1,000 blocks.
 - **Long queues:** a night behind 5,000 queued jobs, or beside 10,000 kept results of the month's model.
