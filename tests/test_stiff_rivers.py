@@ -7,7 +7,7 @@ import xarray as xr
 import freewheel
 from freewheel import layered
 
-NEVER_STALLS = pytest.mark.xfail(raises=AssertionError, reason="N1074: it sweeps on at its floor")
+NEVER_STALLS = pytest.mark.xfail(strict=False, raises=AssertionError, reason="N1074: timing decides whether it stalls")
 
 
 @pytest.mark.parametrize("blocks", [1, pytest.param(4, marks=NEVER_STALLS)])

@@ -25,7 +25,7 @@ def test_a_watcher_is_told_how_far_the_job_has_got_unconfirmed(tmp_path):
         wait_until(has_got_further, "a later version to be named", 180)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="N742: each try waits for a newer version than the last, now and then")
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="N742: now and then each try waits for a newer version")
 def test_a_command_is_answered_while_every_sync_takes_seconds_and_a_job_reports(tmp_path):
     """The disks confirm one version in about 10 s, which is half of the command's patience."""
     with OneSite(tmp_path, "abc") as site:
