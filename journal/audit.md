@@ -94,6 +94,18 @@ On `e7bd37eb`, the five newest scenarios were clean again, on seeds 27011472 to 
 
 `exile` 61190031 had broken CP13 on `3ea999a3`. The check asked for a right-hand side back that had never been said to have crossed. It now asks for that only if it was, and has a forgery for the heads and one for the equations.
 
+## On `1dd066cb`
+
+Of 29 scenarios that had a verdict in the time there was, on seeds from 27011501, 28 were clean. The five newest, `lost-sites`, `memory`, `dwindling` and `full` were among those.
+`stall` 27011522 broke S3, at a load of 160: beside a job of high priority, the mean sweeps of a low one fell from 57 to 52 in 8 s. A block that moves counts from 0, which would do that. It was not traced, and not run again.
+
+Of the reviews' scripts, the 46 on heads and on nights that never end ran again. None had changed its verdict: 44 were gone, and M6 and M9 need a later MODFLOW.
+
+## An operator's month
+
+A study's script runs nights, four users and sixteen kinds of fault on twelve machines, and recomputes every answer. Our copy runs `init` and consolidates its stores. It also leaves out the script's `rebalance` after a site returns, so that the operator mends nothing by a command but `forget`. A planned replacement still has its `drain`.
+On `38c71bec`, the first 50 minutes of its hour had 698 nights. None failed, and no answer was wrong. The daily simulation was refused while a site was away ([J91](bugs/J91-a-simulation-never-leaves-a-lost-site.md)).
+
 ## What `3ea999a3` wrote and said
 
 On `38c71bec`, its three recorded clusters open: one site, two sites with spares, and two with a simulation under way, which goes on to the right heads. Its README and nine pages of Python run as they are written.

@@ -287,7 +287,7 @@ Read by somebody who wrote none of them.
 
 ## Since `a598f807`
 
-Read up to `c6aff78d`, by somebody who wrote none of them. No test was deleted. One scene's timing changed after it had failed, and no other's limits, timing, workload or seeds.
+Read up to `1dd066cb`, by somebody who wrote none of them. No test was deleted. One scene's timing changed after it had failed, and no other's limits, timing, workload or seeds.
 
 | Test | Verdict | Why |
 | --- | --- | --- |
@@ -306,4 +306,5 @@ The same reader changed the recorded check, and somebody else read those changes
 | `dwindling` | The operator forgets a destroyed site if most voters are gone | The same |
 | `full` | No model moves for 300 s, as when it was written | As strict. The default's move off full disks is not tried there |
 | The judge, Y6 | A discarded step may stay if a later one was lost with its site, and no later one is left | As strict as the promise |
+| The new expected failures of N742 and N1074 | They may pass, since timing decides. The first did so in CI | Nobody else has read this |
 | The judge's own steps, and `sampler` | Doubles, to 1e-8 m; eight statistics for two; three more errands | Nobody else has read these |

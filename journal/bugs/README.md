@@ -56,7 +56,7 @@ These have no page. The first row could be wrong answers.
 | Monitors | In the simulator, with three of five voters gone at once, the list of losses was empty while a block was out of reach. Whether the API then refuses was not tried. The scene `spares_that_have_crossed_still_count_once_no_more_may` shows it, without its wait after the keeper's crash |
 | Hard ground | [Europe's drought with a quarter of its columns absent](../other-ground.md) costs nine times as much in four blocks as in one. One random aquifer of 300 outlasts 20 s. One admitted job of nine ran to its limit of 90 s at the least memory, for no known reason |
 | Fleets | After a lead was destroyed, one link carried no rings for 15 s. Its slowness is unexplained |
-| Sharing | Users get no fair shares, so a what-if waits behind another's batch |
+| Sharing | A job of low priority seemed to gain nothing for 8 s, in [one recorded run](../audit.md#on-1dd066cb). Users get no fair shares, so a what-if waits behind another's batch |
 | The live page | Jobs have no dates, only one job's blocks are shown, and events name a worker by its address ([N840](N840-the-live-page-hid-danger-and-showed-old-news.md)) |
 | `freewheel.solve` | The worst gap against SciPy, a well-mixed graph at four or five times, is [measured and not mended](../any-matrix.md#against-scipy-and-pyamg) |
 
