@@ -49,3 +49,11 @@ Packing with a routine for each width was 1.6 times as fast, which is 0.05 s of 
 
 **A wrong guess.** We took the 130 to 185 MB/s that machines send as a night begins for the last night's spares. It is the night's own forcing: 1.85 bytes a cell for each copy, so 100 MB of each machine's, which are sent in 0.8 s.
 Acknowledgement waits for those, so it cannot come within a second on such a network.
+
+## A forcing that waited for its rows
+
+On the second fleet of 111 machines, two warm nights were acknowledged after 62 and 46 s, for 6 on the first. We have the logs of the earlier night.
+All but 76 blocks had their forcings within 5 s. Those began at 59 s, on hosts that had had their rows all along. Meanwhile one machine with flapping links, which swept nothing, stored rows and forcings at a trickle.
+
+Our reading is that it had become those blocks' home, and a forcing was always made at the home, which first fetched 3 GB of rows. Now a worker that has the rows makes it, by choice the host.
+No test stages that, and no fleet has run it.

@@ -1,6 +1,6 @@
 //! Having each of the site's blocks of a [making](crate::making) made, and telling the coordinator once all are.
 //!
-//! A block is made at its home. If that dies, is set aside or fails at it, another worker makes it, and the copies are then
+//! A block is made at its home, unless that lacks its rows. If that dies, is set aside or fails at it, another worker makes it, and the copies are then
 //! moved to where they are needed.
 
 use std::{
@@ -60,7 +60,8 @@ impl Lead {
         let keepers = places.clone().flat_map(|(_, place)| [place.home, place.mirror]).flatten();
         let stand_ins = Vec::from_iter(BTreeSet::from_iter(keepers.filter(|worker| !failures.contains_key(worker))));
         for (block, place) in places.filter(|(block, _)| !taken.contains(block)) {
-            let own = [place.home, place.mirror].into_iter().flatten().filter(|it| !failures.contains_key(it));
+            let keepers = self.keepers_with_rows(order, block, place).unwrap_or([place.home, place.mirror]);
+            let own = keepers.into_iter().flatten().filter(|it| !failures.contains_key(it));
             let stand_in = || Some(stand_ins[block.index().checked_rem(stand_ins.len())?]);
             let Some(maker) = own.clone().next().or_else(stand_in) else {
                 let homeless = || Refusal::OutOfReach(format!("no worker at {} can take block {block}", self.site));
@@ -70,6 +71,23 @@ impl Lead {
             makers.entry(maker).or_default().push((block, own.clone().find(|&mirror| mirror != maker)));
         }
         Ok(makers)
+    }
+
+    /// Who stands in for a home that has yet to be sent the block's rows. It would have to fetch them first, and they are
+    /// some twenty times as long as a forcing. The host comes first, since it waits for what is made.
+    fn keepers_with_rows(&self, order: &MakingOrder, block: BlockId, place: &Place) -> Option<[Option<WorkerId>; 2]> {
+        let rows = self.planned.as_ref()?.models.get(&order.model)?.rows;
+        let holders = self.census.versions(rows, block).iter().map(|&(_, holder)| holder);
+        if order.datasets.contains(&rows) || holders.clone().any(|holder| Some(holder) == place.home) {
+            return None;
+        }
+        let casts = self.casts.values().filter(|cast| cast.work.run.model == order.model);
+        let host = casts.filter_map(|cast| cast.host_of(block.into())).next();
+        let mut well = Vec::from_iter(holders.filter(|&holder| self.members.well_profile(holder).is_some()));
+        well.sort_by_key(|&holder| (Some(holder) != host, Some(holder) != place.mirror));
+        let first = *well.first()?;
+        let is_apart = |&other: &WorkerId| self.members.machine_of(other) != self.members.machine_of(first);
+        Some([Some(first), well.into_iter().chain(place.home).chain(place.mirror).find(is_apart)])
     }
 
     /// This does not wait for a plan, since a job's acknowledgement waits for it.
