@@ -75,6 +75,12 @@ def test_cascades_that_misled_earlier_forms_of_the_survey(tmp_path, model, block
     assert solved(model, tmp_path, blocks, guess) == pytest.approx(by_the_rule(model), abs=1e-3)
 
 
+@in_any_cut
+def test_a_pocket_that_a_faint_film_feeds_is_solved_for_though_all_flows_are_near_the_rounding(tmp_path, blocks, guess):
+    model = draw(27013640)
+    assert solved(model, tmp_path, blocks, guess) == pytest.approx(by_the_rule(model), abs=1e-3)
+
+
 def test_pumped_water_with_no_storage_keeps_the_level_of_the_step_before():
     """In the second step the doublet has a surplus."""
     model = doublet().assign_coords(time=[1.0, 2.0, 3.0]).assign(specific_storage=0.0, specific_yield=0.0)

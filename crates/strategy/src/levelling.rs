@@ -78,11 +78,13 @@ pub fn scales_of_survey(residual: &Residual) -> Scales {
     // Tallies may be merged in any order, which shows in the last bits of their sums.
     let rounded = |it: f64| f64::from_bits((it.to_bits() >> 48 << 48) + (1 << 48));
     let relief = residual.levels().thickest_cell.max(residual.greatest_value - residual.least_value);
+    // Where flows are faint, the usual tolerance is the floor of rounding. Such a residual is no looser one, however large beside them.
+    let usual = (USUAL * residual.scale(Norm::Two)).max(residual.floor(Norm::Two)).max(f64::MIN_POSITIVE);
     Scales {
         noise: rounded(NOISE * (residual.norm + residual.rounding_bound)),
         faint: rounded(NOISE * (USUAL * residual.scale(Norm::Two) + residual.rounding_bound)),
         metre: (relief / LEAST_RELIEF).clamp(1e-3, 1.0),
-        reach: rounded(REACH[0] * residual.relative() / USUAL).clamp(REACH[0], REACH[1]),
+        reach: rounded((REACH[0] * residual.norm / usual).min(REACH[1])).clamp(REACH[0], REACH[1]),
     }
 }
 
