@@ -6,34 +6,38 @@ We set hard marks before building. Those that were met are beside their measurem
 
 | Mark | Limit | Measured | Why |
 | --- | --- | --- | --- |
-| [New cascades](exact-levels.md): wrong; refused | 0; 1% | 0 of 480; 1.9%, and 3.3% on rough ground, in 5 s on crowded cores | |
-| Real ground with a water table: processor µs a cell; sweeps | 10; 35 | 20 to 24; 42 to 47 at `45b3199d`, where `91e25c29` took 18 to 21; 38 to 45 | [Cheaper sweeps](cheaper-nights.md) are spent again on more of them, while ponds settle. `3ea999a3` did not certify another seed in 25 s |
-| In a drought; confined | 12; 3 µs | 23 to 24; 5.5 to 6.1, for 18 to 23; 5.6 to 6.6 | The drought may be slower than it was |
-| Peak bytes a cell: with a water table; confined | 400; 300 | 780, for 590, and 420 on a fleet; 400 | Each thread's room for local solves grew. That was cut afterwards, and not timed again |
-| The next night over a cold one; 300 nights | 0.6; all | 0.68 to 0.88; 8 of 8, at 0.35 million cells | No time for more. One drought of 9 million in 96 blocks passed 30 s in two runs of six, on an earlier build |
-| Our own landscapes | 3 to 5 times the province | Not measured | |
-| [Two billion real cells](bugs/N959-two-billion-real-cells-are-not-certified.md) | 60 s | Not certified in 130 | Five blocks do not settle, and the others take 80 s |
-| [A warm night at two billion cells](where-the-time-goes.md#6-is-real-ground-certified-without-the-churn) | 5 s | 11.1, 12.1, 10.8 | The iteration takes 6 s of that. `3ea999a3` was not run on this fleet |
-| The load and the first night | 18 s | 39.2 | One place held the night for 8 s |
-| Snapshots' share; bytes a cell | 3%; 130 | 10 to 14%; 277 | Standbys take memory where there is room |
-| Nights whose first snapshot fails | 1 in 20 | Not counted | |
-| Ten billion cells; the basin over the lockstep solver | 20 s; 0.33 | Not run | |
-| 24 million cells in the lab: cold; warm | 2.0; 1.4 s | 3.77, 7.16, 3.64; 2.73, 4.68, 2.68 at `1094321f`, for 5.51, 4.48, 4.23; 4.41, 2.71, 2.78. Not recomputed, nor run since | |
-| [Simulated](standbys.md), over a calm night: a worker is killed; falls silent; pauses; slows | 1.15 | 1.09; 1.08; 1.10; 1.09, one run each | Met |
-| A worker during the last snapshot; a lead; the coordinator | 1.3 | See [the critical path](the-critical-path.md). A silent lead took 1.29 | |
-| One of a site's two machines dies | 4 | 5 | |
+| [New cascades](exact-levels.md): wrong; refused | 0; 1% | 0; 0.8% in one block and 0.7% in several, on seeds 27015000 to 27015999 | Met, after the thousand before had shown [one more wrong level](bugs/N1016-rounding-was-taken-for-a-loose-tolerance.md) |
+| Real ground with a water table: processor µs a cell; sweeps | 10; 35 | 17 to 18; 34 to 39 | The profile is flat. Beside ponds the discord only halves in a sweep, and [a coarse start](futile-sweeps.md) is not built |
+| In a drought; confined | 12; 3 µs | 20 to 25; 5.0 to 6.8 | Dry plains take 50 to 100 sweeps of their whole blocks |
+| Peak bytes a cell: with a water table; confined | 400; 300 | 610, and 430 to 460 on a fleet; 400 | |
+| The next night over a cold one | 0.6 | 0.7 to 0.9, and 1.15 at full size | It meets the same hard places |
+| 300 nights | All | All, but only to 2 million cells, and none behind slow links | |
+| [Our own landscapes](other-ground.md), over the province | 3; 5 for `valleys` | `mountains` 2.2, `valleys` 2.9, `coast` 3.6, `delta` 3.6, `deep` 8.2 | Local solves build their levels anew for each step. Relaxation along lines is not built |
+| [Two billion real cells](where-the-time-goes.md#11-is-the-next-night-certified-once-resting-blocks-wake) | 60 s | 104, 112 and 113 cold; 130 warm. Two earlier builds did not certify the warm night | The bulk takes 80 s, in 22 sweeps of 0.3 to 0.5 µs a cell. A few places take the rest |
+| [A warm night of the province](where-the-time-goes.md#10-are-both-nights-of-real-ground-certified) at two billion | 5 s | 11 to 12 on one fleet. On a slower one 15 to 19, where `3ea999a3` took 22 | The iteration is two thirds of it, and the end a fifth |
+| The load and the first night | 18 s | 39 and 50, for 71 on the slower fleet | |
+| Snapshots' share; bytes a cell | 3%; 130 | 10 to 14%; 280, and 170 at ten billion | Standbys take memory where there is room |
+| Nights whose first snapshot fails; the worst of 20 nights; the basin over the lockstep solver | 1 in 20; ; 0.33 | Not measured | |
+| [Ten billion cells](where-the-time-goes.md#9-do-ten-billion-cells-run) | 20 s | 40 and 41 cold; 27 and 28 warm, but 90 and 64 on a second fleet | A cell costs what it does at two billion |
+| 24 million cells in the lab: cold; warm | 2.0; 1.4 s | 3.6 to 3.8; 2.6 to 2.8, for 3.8 to 4.2; 2.5 to 2.9 | |
+| [Simulated](standbys.md), over a calm night: a worker is killed; falls silent; pauses; slows | 1.15 | 1.09; 1.08; 1.10; 1.09, one run each | Met. Among 216 real machines it was 1.0 |
+| [Simulated](more-machines.md): a silent lead; a slow one; the coordinator with etcd's leader; a worker in the last snapshot | 1.3 | 1.25 to 1.36; 1.31; 1.40 to 1.57; 1.32 to 1.45 | Among 216 real machines a lead's loss took 2.1. Its cure has not run there |
+| The worst of 100 nights of weather | 1.5 | 1.62 of 30, and 1.77 of 31 | |
+| One of a site's two machines dies | 4 | 5.1 | |
 | A night beside 200 what-ifs | 1.5 | 1.6 to 1.9, for 3.2, on 16 shared cores | Fair shares are not built |
-| Time steps: peak bytes a cell; a step behind the slow links | 400; 0.15 s | 720; 0.31 to 0.33 | The marks for processor time were met by `simulate --here`, and not measured on a cluster |
+| 216 machines over 54; 768 | 1 | 0.7 to 1.2, by the fleet; only simulated | The relay is still one thread |
+| 1,000 processes with one killed | 10 s | 20.1, at `a598f807` | The machine's cores are full |
+| Time steps: peak bytes a cell; a step behind the slow links | 400; 0.15 s | 720 to 780; 0.31 to 0.33 | The allocators keep 300 of those bytes |
 | [A step of 400 cells](marching.md) | 2 ms | 1.7, but 4.7 to 6.6 if each is kept | |
-| Twelve months of the province; a year of days on 25 million cells; a batch of 300 by 240 months | 10 s | Not run | |
+| Twelve months of the province | 10 s | 29.8, for 29.6 | Not profiled |
+| A year of days on 25 million cells, with two kills | Checked | Stopped unchecked after 13 minutes. Whether it was stepping, stalled or being checked is unknown | 130 days of 0.2 million cells passed |
+| A batch of 300 by 240 months; flows by catchment | | Not built | Its 5.8 GB of values need a new stored form |
 | [A coupled exchange](coupling.md), over a step | A fifth | Met for recharge and wells. New storage doubles a step | |
-| Routed streams; wells that share their rate | | Not begun | |
-| The worst of 100 nights; 768 machines; 1,000 processes | 1.5; 1; 10 s | Not measured. 216 simulated machines take 4.5 s, and 54 take 5.8 | |
+| Routed streams; wells that share their rate | | Not begun | The main job took the time |
 | The redesign | Steps 0 to 7 | Steps 3 and 4 in part, and neither 5 nor 6 | Leads make every recipe, but the asker still reviews and submits |
-| The recorded check, on seeds 27011001 to 27011015 and 27011201 to 27011212 | All clean | 25 of 27. `lost-etcd` broke promise Y6 once, and `machines` could not start, by a fault of the lab's | [N654](bugs/N654-a-reader-that-died-unseen-holds-members.md); nothing was lost |
-| The same at `e47a3971`, on seeds 27011301 to 27011305 | All clean | `storm`, `coordinators`, `losses` and `modellers` were. `marching` had no verdict in six minutes; one of 20 s was clean | Its judge is too slow for so many steps. Periods and coupling have no check there |
-| The manual's words | 32,000 | 47,000 | |
-| `make test` on four cores; CI runs in a row that pass | 10 minutes; 5 | Not measured | |
+| A night's acknowledgement at full size | 1 s | 0.6 to 0.9 cold; 2 to 6 warm, and 24 on real ground | It waits for two copies of the forcing |
+| [The recorded check](audit.md) | All clean | 28 of 29 on `1dd066cb`. Its page has the earlier runs | Nothing was lost or wrong |
+| `make test` on four cores; CI runs in a row that pass | 10 minutes; 5 | Not measured; not reached | Some expected failures depend on timing, and are not strict |
 
 ## Earlier
 

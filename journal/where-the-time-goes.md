@@ -279,7 +279,7 @@ The build was `e7bd37eb`, and the model the province of run 1. Each site had 3 m
 
 Both nights with a fault were recomputed, as 5.667e-9 and 1.537e-9 for the certified 5.668e-9 and 1.538e-9. Memory peaked at 318 bytes a cell.
 
-- **The relay does not drown**, but four times the machines are a fifth slower than run 6's 54, by the median. Blocks make 24 sweeps for 18. The forecast's 7 s was far too hopeful.
+- **The relay does not drown**, but four times the machines are a fifth slower than run 6's 54, by the median, and quicker than run 10's. Blocks make 24 sweeps for 18. The forecast's 7 s was far too hopeful.
 - An ordinary machine's loss did not show. **A lead's doubled the night.** Its heir led within a second, but no updates then crossed one of its links for 15 s: they queued behind the letters of set-up, which were all sent again.
 - The cold night's tail of run 6 has gone.
 
@@ -293,7 +293,7 @@ This ran before run 7, on `67a4ab1f` and 54 machines. The load took 48 s. **The 
 The bulk took 80 s as before, and one pair of blocks the rest.
 
 **The next night, from those heads, was not certified in 110 s.** Its norm leapt to 1e18, and the cold night's had leapt to 4e10. We took that for two pairs of blocks, and suspected the moves that came just before.
-Both guesses were wrong: a third of the middle tier was diverging, on levels that only a model of this size has. [The journal of joint solves](joint-solves.md) has the cure.
+Both guesses were wrong: a third of the middle tier was diverging, on levels that only a model of this size has. [Its cure](slow-places-at-full-size.md) has a page.
 That night was also begun twice, since its rivers differed from the model's ([N1046](bugs/N1046-a-night-with-other-rivers-is-made-twice.md)), and relief's moves took a fifth of all threads in both nights.
 
 The run cost 100 core-hours. A first try of the check, which was given too little time, wasted 13.
@@ -336,6 +336,16 @@ The first row's last night was recomputed, as 1.125e-9 for the certified 1.126e-
 
 **Question:** that cure was inferred from logs, and no small model shows a missed snapshot. Are both nights now certified?
 
+The build was `e088f9e4`, on 54 machines. The load took 75 s. **The cold night was certified in 113.4 s, and the next in 130.1 s**, in 29 and 25 sweeps. The latter was recomputed as 9.695e-9, which is the certified figure. Memory peaked at 461 bytes a cell.
+So the next night is no quicker than a cold one. It was acknowledged after 24 s, and [a few places](bugs/N959-two-billion-real-cells-are-not-certified.md) then held it. The run cost 97 core-hours.
+
+Two later changes have not run on real ground at this size: a body is kept at the floor, and a block that waits for news waits less.
+
 ## 12. Can ten billion cells be read?
 
 **Question:** a reader is now told only of the blocks near those it wants. Can 888 readers then fetch the whole result, and is it right?
+
+The build was `1dd066cb`, on another fleet of 111. The load took 68.2 s, and the cold night 41.4. **The last night was recomputed in under a minute, as 3.361e-9 for the certified 3.362e-9.** Memory peaked at 177 bytes a cell.
+
+**Its two warm nights took 90.2 and 64.2 s**, and were acknowledged only after 62 and 46. In the first, a machine whose paths came and went had just become the home of 76 blocks, and spent a minute fetching their rows to make their forcing. Admission waited for that.
+A holder of the rows now makes it. That cause is inferred from the logs: no test stages it, no fleet has run the cure, and we did not look at the second night. The run cost 132 core-hours.

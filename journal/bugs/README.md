@@ -51,11 +51,12 @@ These have no page. The first row could be wrong answers.
 | --- | --- |
 | Input | A model in degrees that states no unit takes a night in feet. A lazy `Dataset` of a damaged store is not checked. A GeoTIFF with a compound projection loses it. A root's projection may differ between two sites' copies |
 | Refusals | Under `NEWTON`, some closed basins that begin below their roots end with 3, though they have an answer. One `drain` after a site was wiped was refused for its former folder. Python's `submit` of a `Model` gives up while one of its sites is away, though its name works |
+| Levels | A hollow with balanced wells that begins at or over its rim "did not come to rest" in a step with no storage, in 19 of 36 variants, though it is certified as a steady model. So did one steady aquifer of 800 hard ones, at a residual of 8e-12. Small, mostly dry models in several blocks sometimes take 200 sweeps for 20 |
 | Stores | `seal --partial` locks a store that had no seal, and the manual's way to undo that is untried. `simulate --out X.zarr` ends with 2 if it has nothing left to do |
 | Operating | On shared cores workers are set aside as slow so often that `doctor` cannot gate a rolling restart. For some seconds after a drain, `doctor` says to start that machine. When all disks shrank at once, spares filled one whose report of its room was old |
 | Monitors | In the simulator, with three of five voters gone at once, the list of losses was empty while a block was out of reach. Whether the API then refuses was not tried. The scene `spares_that_have_crossed_still_count_once_no_more_may` shows it, without its wait after the keeper's crash |
 | Hard ground | [Europe's drought with a quarter of its columns absent](../other-ground.md) costs nine times as much in four blocks as in one. One random aquifer of 300 outlasts 20 s. One admitted job of nine ran to its limit of 90 s at the least memory, for no known reason |
-| Fleets | After a lead was destroyed, one link carried no rings for 15 s. Its slowness is unexplained |
+| Fleets | After a lead was destroyed, one link carried no rings for 15 s. Its slowness is unexplained. In a night of two billion real cells, one block waited 17 s between sweeps. A year of days on 25 million cells had not ended and been checked in 13 minutes |
 | Sharing | A job of low priority seemed to gain nothing for 8 s, in [one recorded run](../audit.md#on-1dd066cb). Users get no fair shares, so a what-if waits behind another's batch |
 | The live page | Jobs have no dates, only one job's blocks are shown, and events name a worker by its address ([N840](N840-the-live-page-hid-danger-and-showed-old-news.md)) |
 | `freewheel.solve` | The worst gap against SciPy, a well-mixed graph at four or five times, is [measured and not mended](../any-matrix.md#against-scipy-and-pyamg) |
@@ -64,7 +65,7 @@ These have no page. The first row could be wrong answers.
 
 - **Under the recorded check:** what [its list](../../bench/promises/audit/LIST.md) holds by `none` or by a test alone. Nor have gateways, upgrades, object stores, yearly statistics, a coupling's windows, dry ground or real ground been under its faults.
   Its largest site has six workers, so deputies, relief among many hosts and the choice of a lead's machine meet faults only in the simulator and in single runs on fleets.
-- **At size:** a lost lead since N1036's fix, the shorter silences among 1,000 processes, and the lower estimates of memory at the least limit that admits a job.
+- **At size:** real ground under faults, on other seeds or since N1015's fix; 768 machines; a forcing that a holder of the rows makes in place of their new home, which no test stages either; a lost lead since N1036's fix, the shorter silences among 1,000 processes, and the lower estimates of memory at the least limit that admits a job.
 - **Eighteen [old reproductions](../old-reproductions.md#not-staged)**, for which tests stand.
 - **The live page** with a full disk, guests, gateways or over 1,000 blocks.
 - **Long queues:** a night behind 5,000 queued jobs, or beside 10,000 kept results of the month's model.
