@@ -96,7 +96,7 @@ On `e7bd37eb`, the five newest scenarios were clean again, on seeds 27011472 to 
 
 ## On `1dd066cb`
 
-Of 29 scenarios that had a verdict in the time there was, on seeds from 27011501, 28 were clean. The five newest, `lost-sites`, `memory`, `dwindling` and `full` were among those.
+Of 30 scenarios that had a verdict in the time there was, on seeds from 27011501, 29 were clean. The five newest, `lost-sites`, `memory`, `dwindling` and `full` were among those.
 `stall` 27011522 broke S3, at a load of 160: beside a job of high priority, the mean sweeps of a low one fell from 57 to 52 in 8 s. A block that moves counts from 0, which would do that. It was not traced, and not run again.
 
 Of the reviews' scripts, the 46 on heads and on nights that never end ran again. None had changed its verdict: 44 were gone, and M6 and M9 need a later MODFLOW.
@@ -104,7 +104,7 @@ Of the reviews' scripts, the 46 on heads and on nights that never end ran again.
 ## An operator's month
 
 A study's script runs nights, four users and sixteen kinds of fault on twelve machines, and recomputes every answer. Our copy runs `init` and consolidates its stores. It also leaves out the script's `rebalance` after a site returns, so that the operator mends nothing by a command but `forget`. A planned replacement still has its `drain`.
-On `38c71bec`, the first 50 minutes of its hour had 698 nights. None failed, and no answer was wrong. The daily simulation was refused while a site was away ([J91](bugs/J91-a-simulation-never-leaves-a-lost-site.md)).
+On `38c71bec`, its hour had 854 nights and 104 faults. No night failed, and none of 2,775 answers was wrong. The median night took 1.9 s, and the slowest 40. The daily simulation was refused seven times while a site was away ([J91](bugs/J91-a-simulation-never-leaves-a-lost-site.md)).
 
 ## What `3ea999a3` wrote and said
 

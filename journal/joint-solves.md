@@ -69,6 +69,6 @@ A column is about 150 bytes once, and a core's heads are 8 bytes a cell at each 
 
 - Water of over 65,536 rows, or that reaches beyond a block's neighbours, was left to the top, until [a part of it was cut out](slow-places-at-full-size.md). The slowest windows are such plains.
 - The flow through a border is still restricted by the weights of set-up. Both tiles would have to agree on others.
-- A body is kept until it has been at the floor [for 300 sweeps](bugs/N1015-a-border-flares-up-once-its-body-is-let-go.md). At first it was kept for good, and then froze the faint rows of a tiny model with very stiff boundaries: 2 jobs of 13 ran out of time.
+- A body is kept until it is at the floor, though its border [may then flare up](bugs/N1015-a-border-flares-up-once-its-body-is-let-go.md). At first it was kept for good, and then froze the faint rows of a tiny model with very stiff boundaries: 2 jobs of 13 ran out of time.
 - [N708](bugs/N708-an-overdrawn-delta-is-not-certified.md) is not on a border. In one block its confined layer was still sinking by some 25 m a round after 30.
 - `bench/real-nights` was not run.

@@ -339,7 +339,7 @@ The first row's last night was recomputed, as 1.125e-9 for the certified 1.126e-
 The build was `e088f9e4`, on 54 machines. The load took 75 s. **The cold night was certified in 113.4 s, and the next in 130.1 s**, in 29 and 25 sweeps. The latter was recomputed as 9.695e-9, which is the certified figure. Memory peaked at 461 bytes a cell.
 So the next night is no quicker than a cold one. It was acknowledged after 24 s, and [a few places](bugs/N959-two-billion-real-cells-are-not-certified.md) then held it. The run cost 97 core-hours.
 
-Two later changes have not run on real ground at this size: a body is kept at the floor, and a block that waits for news waits less.
+A block that waits for news has waited less since, which has not run on real ground at this size.
 
 ## 12. Can ten billion cells be read?
 

@@ -1,6 +1,6 @@
 # N1015 A border flares up once its body is let go
 
-Status: fixed
+Status: open
 
 Found by: [a warm night of two billion real cells](N959-two-billion-real-cells-are-not-certified.md).
 
@@ -10,5 +10,5 @@ Tests: `crates/iteration/tests/hard_ground.rs::a_body_is_kept_though_it_has_been
 
 **Cause.** The owner let go of a [body](../joint-solves.md) as soon as it was solved to the rounding, which one with a still rim soon is. Without it the border was unstable again.
 
-**Fix.** It is kept for 300 sweeps there. The window then stays under 1e-12. Of 24 small pumped plains, nine take a quarter to a half fewer sweeps, and none more than two more.
-A block that has too many bodies now gives up the largest, and not the oldest. That was reasoned, and not measured.
+**A fix that was undone.** [The patch](../kept-bodies.patch) keeps it for 300 sweeps there. The window then stays under 1e-12, and of 24 small pumped plains nine take a quarter to a half fewer sweeps.
+But a kept body freezes the faint rows of a model with very stiff boundaries: about one job in 23 of `test_faint_rain_wets_a_dry_ledge`'s then stood at 3e-4 until its time limit. A cure must keep the body, and yet let the cycle mend those rows.

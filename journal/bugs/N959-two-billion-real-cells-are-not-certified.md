@@ -20,7 +20,7 @@ The norm of all also leapt to 2e13 for a moment, at about 48 s, as blocks were m
 
 **Cause and fix.** There were [several](../slow-places-at-full-size.md), with [N1010](N1010-a-leap-swings-a-pond-for-ever.md), [N1012](N1012-a-middle-blocks-cycles-diverge.md) and [N1014](N1014-a-resting-block-overlooks-an-owners-heads.md) among them.
 On `e088f9e4` the cold night was certified in 113 s, and the next in 130. Those are single runs of one seed, and nothing proves that no other place can stall.
-[N1015](N1015-a-border-flares-up-once-its-body-is-let-go.md) was mended afterwards, and has had no run at full size.
+[N1015](N1015-a-border-flares-up-once-its-body-is-let-go.md) is still open, and may lengthen such a night.
 
 **Tails remain.** In both nights all but about 50 blocks were done at 80 s. These went on gaining, and ended last:
 

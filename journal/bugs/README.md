@@ -31,6 +31,7 @@ We know of no loss, and of no wrong answer that has been shown. Begin with the s
 | --- | --- | --- | --- |
 | A night is not certified | N708, an overdrawn delta; N773, a faint doublet | Traced in part, with no fix | Yes |
 | | N1074, a very stiff river | Nothing | Yes |
+| | N1015, a border that flares up | A fix was undone | Yes |
 | | J9, a sealed aquifer; N800, a long row | Mended in part | Yes |
 | A cluster waits or refuses | N654, a dead reader holds discarded members. The recorded check meets it most often | Mended in part. Its page has two cures | Yes |
 | | J91, a simulation stays with a lost site | Mended in part. Each cure costs a promise or the speed of steps | Yes |
@@ -65,7 +66,7 @@ These have no page. The first row could be wrong answers.
 
 - **Under the recorded check:** what [its list](../../bench/promises/audit/LIST.md) holds by `none` or by a test alone. Nor have gateways, upgrades, object stores, yearly statistics, a coupling's windows, dry ground or real ground been under its faults.
   Its largest site has six workers, so deputies, relief among many hosts and the choice of a lead's machine meet faults only in the simulator and in single runs on fleets.
-- **At size:** real ground under faults, on other seeds or since N1015's fix; 768 machines; a forcing that a holder of the rows makes in place of their new home, which no test stages either; a lost lead since N1036's fix, the shorter silences among 1,000 processes, and the lower estimates of memory at the least limit that admits a job.
+- **At size:** real ground under faults or on other seeds; 768 machines; a forcing that a holder of the rows makes in place of their new home, which no test stages either; a lost lead since N1036's fix, the shorter silences among 1,000 processes, and the lower estimates of memory at the least limit that admits a job.
 - **Eighteen [old reproductions](../old-reproductions.md#not-staged)**, for which tests stand.
 - **The live page** with a full disk, guests, gateways or over 1,000 blocks.
 - **Long queues:** a night behind 5,000 queued jobs, or beside 10,000 kept results of the month's model.

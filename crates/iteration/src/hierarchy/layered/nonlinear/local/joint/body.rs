@@ -20,10 +20,6 @@ const REDUCTION: f64 = 0.01;
 const MOST_IDLE: u32 = 4;
 /// It is at the floor if a leap misses its aim, and leaves no more than so many times what rounding would.
 const ROUNDINGS: f64 = 30.0;
-/// From then on it is left alone while it has no more than so many times that imbalance.
-const SCATTER: f64 = 2.0;
-/// It is kept for so many sweeps there. Without it the border may be unstable, and would flare up while the job waits for other places.
-const MOST_AT_THE_FLOOR: u32 = 300;
 
 pub(super) struct Body {
     pub seed: Place,
@@ -32,9 +28,6 @@ pub(super) struct Body {
     pub age: u32,
     /// For how many sweeps it has been left as it was.
     idle: u32,
-    /// The imbalance that is not worth solving for, once that is known, and how many sweeps have left no more.
-    floor: f64,
-    sweeps_at_the_floor: u32,
     pub patience: Patience,
     /// That of a leap which the last sweep could not finish.
     course: Option<Course>,
@@ -58,8 +51,6 @@ impl Body {
             scope,
             age: 0,
             idle: 0,
-            floor: 0.0,
-            sweeps_at_the_floor: 0,
             patience: Patience::default(),
             course: None,
             excerpt,
@@ -104,7 +95,7 @@ impl Body {
 
     /// Starts from the frame's heads in `x`, or from its own last ones if they are better. A `negligible` imbalance is left, but for a while only.
     ///
-    /// Returns whether it is still worth keeping. Not for ever at the floor, where the rounding of its stiff rows hides what only the cycle can mend in its faint ones.
+    /// Returns whether it is still worth keeping. At the floor, the rounding of its stiff rows hides what only the cycle can mend in its faint ones.
     pub fn solve(
         &mut self,
         newton: &mut Newton,
@@ -128,7 +119,7 @@ impl Body {
             imbalance = evaluate(&self.heads);
         }
         self.idle = if imbalance <= negligible { (self.idle + 1) % MOST_IDLE } else { 0 };
-        let negligible = self.floor.max(if self.idle > 0 { negligible } else { 0.0 });
+        let negligible = if self.idle > 0 { negligible } else { 0.0 };
         let stall = Stall { imbalance, enough: negligible.max(REDUCTION * imbalance) };
         let mut course = self.course.take().unwrap_or(Course::new(span));
         // However much the others have spent, it gets on by a step.
@@ -138,17 +129,15 @@ impl Body {
             true => self.course = Some(course),
             false => self.patience.learn(stall, left),
         }
-        if self.idle == 0 && left > stall.enough {
+        let is_at_the_floor = self.idle == 0 && left > stall.enough && {
             newton.flows.read(&self.heads);
-            let is_at_the_floor = newton.flows.evaluate() <= ROUNDINGS * newton.linear.take(&newton.flows, span);
-            self.floor = if is_at_the_floor { SCATTER * left } else { self.floor };
-        }
-        self.sweeps_at_the_floor += u32::from(left <= self.floor);
+            newton.flows.evaluate() <= ROUNDINGS * newton.linear.take(&newton.flows, span)
+        };
         newton.flows.sunk.clear();
         std::mem::swap(&mut newton.flows.excerpt, &mut self.excerpt);
         for i in free {
             x.get_mut(self.slots[i] as usize).into_iter().for_each(|head| *head = self.heads[i]);
         }
-        self.sweeps_at_the_floor < MOST_AT_THE_FLOOR
+        !is_at_the_floor
     }
 }

@@ -40,7 +40,7 @@ const NEAR: u32 = 32;
 const NEGLIGIBLE: f64 = 0.1;
 /// A spell begins no more searches than this.
 const MOST_SEARCHES: usize = 4;
-/// A block's bodies have no more rows than this together. The largest go first, since wide water suits the tier above best.
+/// A block's bodies have no more rows than this together. The oldest go first.
 const MOST_ROWS: usize = 1 << 17;
 /// An owner sends its heads with every ring. After so many rings without, it has let go, or has been replaced.
 const MOST_SILENCE: u32 = 8;
@@ -268,8 +268,7 @@ impl Joints {
                 self.bodies.retain(|other| !body.has_in_core(other.seed));
                 self.bodies.push(*body);
                 while self.bodies.iter().skip(1).map(Body::rows).sum::<usize>() > MOST_ROWS {
-                    let largest = (0..self.bodies.len() - 1).max_by_key(|&k| self.bodies[k].rows());
-                    self.bodies.remove(largest.expect("there are several"));
+                    self.bodies.remove(0);
                 }
             }
         }
